@@ -32,8 +32,9 @@ from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state
 from shardex.accounting.revisions import stamp_value
 from shardex.accounting.settler import MAX_ROUND_SIZE_BYTES
 from shardex.cluster.operator import Operator
-from shardex.ledger.batch import Batch, StoredBatch
+from shardex.ledger.batch import Batch
 from shardex.ledger.encoding import encode_value
+from shardex.ledger.packing import StoredBatch, encode_batch
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, RequestRecord
 from shardex.ledger.request_id import create_request_id
 from shardex.ledger.segment import build_segment, merge_spans
@@ -95,7 +96,7 @@ def generate_segment(options, segment_count, segment_index):
         for request in batch.requests:
             chain_ids = (job.signed_receipt.receipt.member_id for job in request.jobs)
             cheater_jobs += [(each, revision, request.account_id) for each in chain_ids if each in CHEATERS]
-        batches.append(StoredBatch(revision, HISTORY_WRITER_ID, revision, encode_value(batch)))
+        batches.append(StoredBatch(revision, HISTORY_WRITER_ID, revision, encode_batch(batch)))
     name, span, content = build_segment(batches)
     (options.history_dir / name).write_bytes(content)
     return layout.Segment(name, span, ()), batches, cheater_jobs

@@ -159,7 +159,7 @@ async def test_unreachable_host_is_replaced_at_once_only_below_two_copies(cooper
 async def test_lost_segment_does_not_block_refunds(cooperative):
     lost_id, *_ = await archive_requests(cooperative)
     paths = [path for host in cooperative.hosts.values() for path in host.directory.glob("*")]
-    for path in [path for path in paths if lost_id.encode() in path.read_bytes()]:
+    for path in [path for path in paths if bytes.fromhex(lost_id) in path.read_bytes()]:
         path.unlink()
     await cooperative.convictions.put("member", "reason")
     await asyncio.sleep(20)

@@ -8,11 +8,11 @@ import pytest
 from shardex.accounting import layout
 from shardex.accounting.log import MAX_BUFFERED_BATCH_COUNT, LogTruncatedError, iterate_logs
 from shardex.accounting.revisions import stamp_value
-from shardex.ledger.batch import Batch, StoredBatch
-from shardex.ledger.encoding import encode_value
+from shardex.ledger.batch import Batch
+from shardex.ledger.packing import StoredBatch, encode_batch
 from shardex.store.interface import Entry, Snapshot
 
-ENCODED_BATCH = encode_value(Batch())
+ENCODED_BATCH = encode_batch(Batch())
 
 
 class LogStore:

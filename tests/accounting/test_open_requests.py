@@ -251,7 +251,7 @@ async def test_lookup_shows_no_charge_whose_reversal_is_in_an_unreadable_segment
     await gateway.writer.commit(record, await gateway.writer.reserve("requester", 100), is_sent)
     await asyncio.sleep(15)
     earlier_paths = {path for host in cooperative.hosts.values() for path in host.directory.glob("*")}
-    assert any(record.request_id.encode() in path.read_bytes() for path in earlier_paths)
+    assert any(bytes.fromhex(record.request_id) in path.read_bytes() for path in earlier_paths)
     is_sent.set_result(False)
     await asyncio.sleep(15)
     assert await cooperative.get_balance() == GRANTED_CREDIT

@@ -1,6 +1,7 @@
 """The pace of settlement, on the virtual clock."""
 
 import asyncio
+import base64
 from unittest import mock
 
 from shardex.accounting import checkpoint, layout, settler
@@ -51,14 +52,16 @@ async def test_large_checkpoint_is_written_less_often(cooperative):
 @simulate
 async def test_accounts_may_exceed_one_transaction(cooperative):
     gateway, max_size_bytes = await start_funded_gateway(cooperative), 20_000
-    account_ids = [f"{index:0100}" for index in range(600)]
+    account_ids = [base64.urlsafe_b64encode(cooperative.generator.randbytes(96)).decode() for _ in range(600)]
 
     def validate_checkpoint(_, puts, __):
         if layout.SUMMARY_KEY in puts and sum(map(len, puts.values())) > max_size_bytes:
             raise TooLargeError("the checkpoint is too large")
 
     with (
-        mock.patch.multiple(checkpoint, MAX_SMALL_VALUE_SIZE_BYTES=150, MAX_MERGED_SIZE_BYTES=max_size_bytes // 4),
+        mock.patch.multiple(
+            checkpoint, MIN_BASE_SIZE_BYTES=150, MAX_OVERLAY_SIZE_BYTES=150, MAX_MERGED_SIZE_BYTES=max_size_bytes // 4
+        ),
         mock.patch("tests.accounting.simulation.validate_transaction", validate_checkpoint),
     ):
         settlement = cooperative.start_coordinator().settlement

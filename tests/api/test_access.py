@@ -16,10 +16,10 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.frontend import access, large_bodies, ledger_routes
 from shardex.gateway.frontend.access import FairShare
-from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings
+from shardex.shared_query import SharedQuery
 from shardex.store.interface import ROLLBACK_KEY
 from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME
 from tests.support import wait_until

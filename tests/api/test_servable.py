@@ -9,10 +9,10 @@ import pytest
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.frontend.forwarding import Forwarder
-from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.registry.records import OutageCause, OutageRecord, ServiceRecord
+from shardex.shared_query import SharedQuery
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind

@@ -5,8 +5,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.errors import NotFoundError, VerificationError
-from shardex.ledger.batch import Batch, StoredBatch
+from shardex.ledger.batch import Batch
 from shardex.ledger.encoding import decode_value, encode_value
+from shardex.ledger.packing import StoredBatch, encode_batch
 from shardex.ledger.records import RequestRecord
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.ledger.segment import RequestQuery, build_segment, search_segment, verify_segment
@@ -19,7 +20,7 @@ RECORDS = [
 ]
 NAME, SPAN, CONTENT = build_segment(
     [
-        StoredBatch(10 + index, WRITER_ID, index + 1, encode_value(Batch(requests=[RECORDS[index]])))
+        StoredBatch(10 + index, WRITER_ID, index + 1, encode_batch(Batch(requests=[RECORDS[index]])))
         for index in range(6)
     ]
 )
@@ -50,8 +51,8 @@ def test_flipped_or_truncated_segment_is_refused(offset, mask):
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(VerificationError, match="version=0x04"):
-        decode_value(b"\x04" + encode_value(Batch())[1:], Batch)
+    with pytest.raises(VerificationError, match="version=0x05"):
+        decode_value(b"\x05" + encode_value(Batch())[1:], Batch)
 
 
 def test_request_id_may_have_a_prefix():

@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.accounting.layout import FENCE_KEY
+from shardex.accounting.layout import BATCH_PREFIX, FENCE_KEY, UNVERIFIABLE_PREFIX
 from shardex.accounting.writer import LedgerWriter
 from shardex.cache.verification import verify_cache
 from shardex.cluster.api_client import ApiClient
@@ -18,6 +18,7 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.cluster.processes import PortAllocator
 from shardex.coordinator.accounts import AccountService
 from shardex.errors import InvalidInputError, UnavailableError
+from shardex.ledger.encoding import EARLIER_FORMAT_VERSIONS
 from shardex.node.config import load_config, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import ReplaceMemberApiKey
@@ -25,6 +26,7 @@ from shardex.registry.access import compute_secret_digest, find_api_key
 from shardex.registry.commands import Command
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import set_suspension
+from shardex.store.interface import Selector
 from shardex.store.sqlite import SqliteStore
 from shardex.trust.identity import Role
 from tests.support import run_shardex
@@ -181,4 +183,7 @@ async def test_cooperative_resumes_with_the_same_state(is_restored, monkeypatch)
         completion = await user.post_json("/v1/completions", {"model": "model", "prompt": [3, 4, 5], "max_tokens": 2})
         assert len((await user.get_json(f"/v1/requests/{completion['id']}"))["jobs"]) == 4
         assert (await admin.get_json("/v1/ledger"))["is_conserved"]
+        entries = (await cluster.registry.store.read(Selector("ledger/", is_prefix=True))).entries
+        earlier_keys = [key for key, entry in entries.items() if entry.value.startswith(EARLIER_FORMAT_VERSIONS)]
+        assert all(key.startswith((BATCH_PREFIX, UNVERIFIABLE_PREFIX)) for key in earlier_keys)
     assert write_times.items() <= get_shard_write_times().items(), "a cached shard was fetched again"

@@ -26,7 +26,7 @@ class Suspect(NamedTuple):
 
 
 def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
-    """Return the leading checks that fit in one batch. Each holds its whole route, so their sizes vary."""
+    """Return the leading checks that fit in one batch. Each holds its whole route, which packing only shrinks."""
     selected_checks, size_bytes = [], 0
     for check in checks:
         size_bytes += len(encode_value(check))

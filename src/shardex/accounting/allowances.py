@@ -19,7 +19,12 @@ from shardex.store.interface import Store
 # A withdrawal adds the cost of this many requests, but at most this share of what the account has left.
 PREFETCH_REQUEST_COUNT = 4096
 PREFETCH_DIVISOR = 64
+PREFETCH_DIVISOR_PER_WRITER = 4  # With many writers it is larger, so that together they hold about a fifth.
 IDLE_TIMEOUT_S = 30.0  # An allowance that is unused for this long returns to its account.
+# With many writers it is longer, because each gets few of an account's requests; see also `idle_accounts`.
+IDLE_TIMEOUT_PER_WRITER_S = 7.5
+MAX_IDLE_ALLOWANCE_COUNT = 1024  # Of those unused for IDLE_TIMEOUT_S. It bounds the settler's state.
+IDLE_SWEEP_INTERVAL_S = 2.0
 WITHDRAWAL_RETRY_DELAY_S = 0.2
 RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
 MAX_WAITER_COUNT = 4096  # Per account.
@@ -58,10 +63,12 @@ class Allowances:
     def __init__(self, store: Store, on_demand: Callable[[], None]) -> None:
         self.reservations: set[Reservation] = set()
         self.returns: dict[str, int] = {}  # By account ID; for the next batch.
+        self.writer_count = 1  # Of the co-op.
         self._store = store
         self._on_demand = on_demand
         self._partition_index = random.randrange(WITHDRAWAL_PARTITION_COUNT)
         self._allowances: dict[str, _Allowance] = collections.defaultdict(_Allowance)
+        self._idle_sweep_at_s = 0.0
         self._low_account_ids: dict[str, None] = {}  # An ordered set.
 
     @property
@@ -130,15 +137,16 @@ class Allowances:
         return tuple(itertools.islice(account_ids, MAX_WITHDRAWAL_COUNT))
 
     def select_returns(self, recalled_account_ids: Collection[str]) -> None:
-        """Return the unreserved credit of the idle accounts, and of those that another writer has recalled."""
-        idle_since_s = get_monotonic_s() - IDLE_TIMEOUT_S
-        for account_id, allowance in list(self._allowances.items()):
-            is_idle = allowance.used_at_s <= idle_since_s
-            if allowance.free_credit and (is_idle or account_id in recalled_account_ids):
-                self.returns[account_id] = self.returns.get(account_id, 0) + allowance.free_credit
-                allowance.free_credit = allowance.refill_threshold = 0
-            if is_idle and not allowance.reserved_credit and account_id not in self._low_account_ids:
-                del self._allowances[account_id]
+        """Return the unreserved credit of the idle accounts, and of the recalled ones."""
+        for account_id in recalled_account_ids:
+            if account_id in self._allowances:
+                self._return_free_credit(account_id)
+        if get_monotonic_s() >= self._idle_sweep_at_s:
+            self._idle_sweep_at_s = get_monotonic_s() + IDLE_SWEEP_INTERVAL_S
+            for account_id in self._list_idle_account_ids():
+                self._return_free_credit(account_id)
+                if not self._allowances[account_id].reserved_credit and account_id not in self._low_account_ids:
+                    del self._allowances[account_id]
 
     async def plan_withdrawals(self) -> tuple[dict[str, int], dict[str, Update]]:
         """Return the credit to withdraw by account, and the updates of the partitions that withdraw it."""
@@ -175,6 +183,21 @@ class Allowances:
             for waiter in allowance.waiters:
                 if not waiter.future.done():
                     waiter.future.set_exception(error)
+
+    def _list_idle_account_ids(self) -> list[str]:
+        now_s = get_monotonic_s()
+        idle = sorted((now_s - each.used_at_s, key) for key, each in self._allowances.items())
+        idle = [(idle_s, key) for idle_s, key in idle if idle_s >= IDLE_TIMEOUT_S]
+        timeout_s = IDLE_TIMEOUT_PER_WRITER_S * self.writer_count
+        return [
+            key for rank, (idle_s, key) in enumerate(idle) if idle_s >= timeout_s or rank >= MAX_IDLE_ALLOWANCE_COUNT
+        ]
+
+    def _return_free_credit(self, account_id: str) -> None:
+        allowance = self._allowances[account_id]
+        if allowance.free_credit:
+            self.returns[account_id] = self.returns.get(account_id, 0) + allowance.free_credit
+            allowance.free_credit = allowance.refill_threshold = 0
 
     def _open_reservation(self, allowance: _Allowance, reservation: Reservation) -> None:
         allowance.free_credit -= reservation.credit
@@ -224,7 +247,8 @@ class Allowances:
             else:
                 allowance.is_starved = True
         credit = max(needed_credit - allowance.free_credit, 0)
-        prefetch_credit = (withdrawable_credit - credit) // PREFETCH_DIVISOR
+        divisor = max(PREFETCH_DIVISOR, PREFETCH_DIVISOR_PER_WRITER * self.writer_count)
+        prefetch_credit = (withdrawable_credit - credit) // divisor
         is_low = allowance.free_credit <= allowance.refill_threshold
         if is_low and prefetch_credit >= allowance.request_credit and not allowance.is_starved:
             credit += min(prefetch_credit, PREFETCH_REQUEST_COUNT * allowance.request_credit)

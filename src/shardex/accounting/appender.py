@@ -16,6 +16,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, UnavailableError
 from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.encoding import decode_value, encode_value
+from shardex.ledger.packing import encode_batch
 from shardex.store.interface import ROLLBACK_KEY, Selector, Snapshot, Store
 
 logger = logging.getLogger(__name__)
@@ -157,7 +158,7 @@ class LogAppender:
             puts[layout.OVERVIEW_KEY], self.overview = encode_value(self.overview), None
         if not is_empty:
             batch_key = layout.get_batch_key(self._writer_id, sequence)
-            puts[batch_key] = stamp_value(encode_value(batch), self._revision_offset)
+            puts[batch_key] = stamp_value(encode_batch(batch), self._revision_offset)
         self._unfinished_append = _Append(batch, head, conditions, puts, sorted(set(deletes)))
         return await self.finish_append()
 

@@ -14,8 +14,8 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time
 from shardex.accounting.revisions import unstamp_entry
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
-from shardex.ledger.batch import StoredBatch
 from shardex.ledger.encoding import encode_value
+from shardex.ledger.packing import StoredBatch
 from shardex.ledger.segment import build_segment, merge_spans
 from shardex.registry.machines import MIN_MACHINE_COUNT, spans_machines
 from shardex.store.interface import ROLLBACK_KEY, Selector, Store

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from shardex.accounting import layout
 from shardex.accounting.appender import Update
-from shardex.accounting.checkpoint import decode_accounts, list_account_keys
+from shardex.accounting.checkpoint import ACCOUNTS
 from shardex.ledger.accounts import Account, Funding
 from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT, WithdrawalPartitions
 from shardex.store.interface import Selector, Snapshot, Store
@@ -27,13 +27,13 @@ class AccountFunds(NamedTuple):
 
 async def read_funds(store: Store, account_ids: Collection[str]) -> dict[str, AccountFunds]:
     keys = {layout.GRANTED_PREFIX + account_id for account_id in account_ids}
-    keys |= {key for account_id in account_ids for key in list_account_keys(account_id)}
+    keys |= {each.key for index in map(layout.get_partition, account_ids) for each in ACCOUNTS.list_selectors(index)}
     partition_selectors = [
         Selector(layout.get_withdrawals_prefix(account_id), is_prefix=True) for account_id in account_ids
     ]
     snapshot = await store.read(*map(Selector, keys), *partition_selectors)
-    accounts = decode_accounts(snapshot, account_ids)
-    return {account_id: _decode_funds(snapshot, account_id, account) for account_id, account in accounts.items()}
+    accounts = ACCOUNTS.decode_rows(snapshot, account_ids)
+    return {account_id: _decode_funds(snapshot, account_id, accounts[account_id]) for account_id in account_ids}
 
 
 def decode_fundings(snapshot: Snapshot) -> dict[str, Funding]:

@@ -15,10 +15,10 @@ ValueT = TypeVar("ValueT")
 
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
 FENCE_KEY = "ledger/fence"  # Rewritten by every batch that closes a writer. Its value is empty.
-RECALL_PREFIX = "ledger/recall/"  # + writer ID: the IDs of the accounts whose allowances it needs; absent if none.
+RECALL_PREFIX = "ledger/recall/"  # + writer ID, or "settler": the accounts whose allowances it recalls, if any.
 OVERVIEW_KEY = "ledger/overview"
 STANDING_PREFIX = "ledger/standing/"  # + member ID: Standing.
-BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
+BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: a packed Batch, until it is archived.
 GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants and net transfers.
 WITHDRAWALS_PREFIX = "ledger/lane/"  # + account ID and partition index: the sum of the partition's withdrawals.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
@@ -27,10 +27,12 @@ TRANSFER_USAGE_PREFIX = "ledger/transfer-usage/"  # + source account ID: Transfe
 TRANSFERS_PREFIX = "ledger/transfers/"  # + source account ID: a list of Transfer from format version 2. Only read.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a job that format version 1 refunded.
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
-MIGRATED_KEY = "ledger/migrated"  # Present once the ledger has the current format; see `migration`.
+MIGRATED_KEY = "ledger/migrated"  # Its version is that of every value but batches; see `migration`.
 SUMMARY_KEY = "ledger/summary"
-ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
-MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.
+ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition, as are the next three; see `checkpoint`.
+ALLOWANCES_PREFIX = "ledger/allowances/"
+MEMBERS_PREFIX = "ledger/members/"
+CLOSED_BATCHES_PREFIX = "ledger/closed-batches/"
 PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by request ID.
 ADOPTED_TICKETS_KEY = "ledger/adopted-tickets"  # AdoptedTicket by hex ticket ID.
 SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
@@ -45,14 +47,12 @@ PARTITION_COUNT = 64
 class Head(Struct, frozen=True, array_like=True):
     """The end of a gateway's log. Every append requires this key's revision, so rewriting it fences the writer."""
 
-    cell: int | str = 0  # Unused.
     incarnation_id: bytes = b""
     write_count: int = 0  # Makes each written head unique, so a writer can tell whether a timed-out write was applied.
     sequence: int = 0
     replay_sequence: int = 1  # Replaying the log from this batch yields all open checks.
     oldest_check_opened_at_s: float | None = None
     is_active: bool = False
-    recalled_account_ids: tuple[str, ...] = ()  # Unused.
     written_at_s: float = 0.0  # Unix time, by the writer's clock.
     ended_incarnations: tuple[tuple[bytes, int], ...] = ()  # The ID and last sequence of the latest ones, oldest first.
     first_check_id: CheckId | None = None  # The checks that precede it in batch `replay_sequence` were adopted.
@@ -100,6 +100,8 @@ class Summary(Struct, array_like=True):
     conviction_count: int = 0  # The registry's convictions that are applied.
     has_unrefunded_credit: bool = False
     has_orphaned_charges: bool = False
+    job_count: int = 0  # Of all members. This and the next field are 0 from a migration to the first checkpoint.
+    row_count: int = 0  # Of accounts and members.
 
 
 class Segment(Struct, frozen=True, array_like=True):
@@ -130,14 +132,6 @@ def hash_account_id(account_id: str) -> int:
 
 def get_partition(account_id: str) -> int:
     return hash_account_id(account_id) % PARTITION_COUNT
-
-
-def get_partition_key(prefix: str, account_id: str) -> str:
-    return f"{prefix}{get_partition(account_id)}"
-
-
-def get_members_key(partition: int) -> str:
-    return f"{MEMBERS_PREFIX}{partition}"
 
 
 def get_payments_prefix(partition: int) -> str:

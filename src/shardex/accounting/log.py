@@ -11,7 +11,8 @@ from typing import TypeVar
 from shardex.accounting import layout
 from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import UnavailableError
-from shardex.ledger.batch import OpenChecks, StoredBatch
+from shardex.ledger.batch import OpenChecks
+from shardex.ledger.packing import StoredBatch
 from shardex.store.interface import Selector, Snapshot, Store
 
 ResultT = TypeVar("ResultT")

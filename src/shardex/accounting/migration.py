@@ -1,12 +1,17 @@
-"""The one-time migration of the ledger from format version 1. Each step is conditional, so it may be repeated or raced.
+"""The one-time migration of the ledger to the current format. Each step is conditional, so it may be repeated or raced.
 
-Other code waits while a value that it reads has version 1. Batches keep their version; see `ledger.version1`.
+Other code waits while a value that it reads has an earlier version. Batches keep theirs; see `ledger.earlier_batches`.
+
+- From versions 2 and 3, a head loses two fields, and every other value only gets the new version byte. A row of such a
+  checkpoint holds its allowances or closed settlement batches itself, which is valid; the next checkpoint moves them.
+- From version 1, the checkpoint is converted too, and the payer index is completed.
 """
 
 import collections
 import logging
 from typing import TypeVar
 
+import msgspec
 from msgspec import Struct
 
 from shardex.accounting import layout
@@ -17,11 +22,17 @@ from shardex.accounting.log import get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import encode_payments
 from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import UnavailableError, VerificationError
-from shardex.ledger import version1
 from shardex.ledger.accounts import Account, Member, SettlementBatch
 from shardex.ledger.batch import CheckCounts, get_job_check_id
 from shardex.ledger.conservation import check_conservation
-from shardex.ledger.encoding import PREVIOUS_FORMAT_VERSION, decode_value, encode_value, set_current_version
+from shardex.ledger.earlier_batches import VERSION_1, Version1Batch
+from shardex.ledger.encoding import (
+    EARLIER_FORMAT_VERSIONS,
+    FORMAT_VERSION,
+    decode_value,
+    encode_value,
+    set_current_version,
+)
 from shardex.ledger.segment import RequestQuery
 from shardex.ledger.state import LedgerState
 from shardex.store.interface import Entry, Selector, Snapshot, Store, split_into_batches
@@ -29,12 +40,16 @@ from shardex.store.interface import Entry, Selector, Snapshot, Store, split_into
 logger = logging.getLogger(__name__)
 RowT = TypeVar("RowT")
 
-_UNCHANGED_PREFIXES = (  # Only the version byte of these values changes. Rewriting a head fences its old writer.
-    layout.HEAD_PREFIX,
+_OTHER_PREFIXES = (  # Of every value but the checkpoint and the stamped ones.
+    layout.HEAD_PREFIX,  # Rewriting a head fences its old writer.
     layout.GRANTED_PREFIX,
     layout.WITHDRAWALS_PREFIX,
     layout.GRANT_PREFIX,
+    layout.TRANSFER_PREFIX,
+    layout.TRANSFER_USAGE_PREFIX,
+    layout.TRANSFERS_PREFIX,
     layout.REVISION_OFFSET_KEY,
+    layout.SUBSIDIZED_PREFIX,
     layout.PAYMENTS_PREFIX,
     layout.PAYERS_PREFIX,
     layout.ARCHIVE_KEY,
@@ -83,32 +98,53 @@ async def require_supported_format(store: Store) -> None:
 
 async def migrate_ledger(store: Store, history: History) -> None:
     """Repeat the call after an UnavailableError. Raise VerificationError, with no change, if the ledger is invalid."""
-    if (await store.read(Selector(layout.MIGRATED_KEY))).entries:
+    if _is_migrated(await store.read(Selector(layout.MIGRATED_KEY))):
         return
     await require_supported_format(store)
-    selectors = [Selector(prefix, is_prefix=True) for prefix in (*_UNCHANGED_PREFIXES, _OBSOLETE_PREFIX)]
+    selectors = [Selector(prefix, is_prefix=True) for prefix in (*_OTHER_PREFIXES, _OBSOLETE_PREFIX)]
     stored = await store.read(Selector(layout.MIGRATED_KEY), *CHECKPOINT_SELECTORS, *selectors)
-    if layout.MIGRATED_KEY in stored.entries:
+    if _is_migrated(stored):
         return
-    old_keys = [key for key, entry in stored.entries.items() if entry.value.startswith(PREVIOUS_FORMAT_VERSION)]
+    old_entries = {key: each for key, each in stored.entries.items() if each.value.startswith(EARLIER_FORMAT_VERSIONS)}
+    values = {key: _convert_value(key, each.value) for key, each in old_entries.items() if key != layout.MIGRATED_KEY}
     puts = {layout.MIGRATED_KEY: encode_value(True)}
-    if old_keys:
-        entries = {key: Entry(set_current_version(each.value), each.revision) for key, each in stored.entries.items()}
-        snapshot = Snapshot(stored.revision, entries)
-        state, unindexed_revisions = _convert_checkpoint(snapshot)
-        await _apply_logs(store, state, snapshot)
-        if violations := check_conservation(state, decode_fundings(snapshot), snapshot.revision).violations:
-            raise VerificationError(f"the ledger of format version=1 cannot be migrated: {'; '.join(violations)}")
-        values = {key: entries[key].value for key in old_keys if key.startswith(_UNCHANGED_PREFIXES)}
+    if any(entry.value.startswith(VERSION_1) for entry in old_entries.values()):
+        entries = {key: Entry(values.get(key, each.value), each.revision) for key, each in stored.entries.items()}
+        puts |= await _migrate_version_1(store, history, Snapshot(stored.revision, entries), values)
+    else:
         for batch in split_into_batches(values):
-            await _write_values(store, snapshot, batch, [])
-        for member_id, last_revision in unindexed_revisions.items():
-            await _index_payers(store, history, state, member_id, last_revision)
-        # No batch has the next revision's payments key yet, and none will: the writes above consumed that revision.
-        puts |= encode_state(state, "", 0) | encode_payments(state.payments, state.revision + 1)
-    await _write_values(store, stored, puts, [key for key in old_keys if key.startswith(_OBSOLETE_PREFIX)])
-    if old_keys:
-        logger.info("migrated the ledger to format version=3")
+            await _write_values(store, stored, batch, [])
+    await _write_values(store, stored, puts, [key for key in values if key.startswith(_OBSOLETE_PREFIX)])
+    if values:
+        logger.info("migrated the ledger to format version=%d", FORMAT_VERSION[0])
+
+
+def _is_migrated(snapshot: Snapshot) -> bool:
+    entry = snapshot.entries.get(layout.MIGRATED_KEY)
+    return entry is not None and not entry.value.startswith(EARLIER_FORMAT_VERSIONS)
+
+
+def _convert_value(key: str, value: bytes) -> bytes:
+    if not key.startswith(layout.HEAD_PREFIX):
+        return set_current_version(value)
+    fields = decode_value(set_current_version(value), list[msgspec.Raw])
+    return encode_value(fields[1:7] + fields[8:])  # Without the cell and the recalled accounts.
+
+
+async def _migrate_version_1(
+    store: Store, history: History, snapshot: Snapshot, values: dict[str, bytes]
+) -> dict[str, bytes]:
+    """Write the converted `values` that are no part of the checkpoint, and return the checkpoint."""
+    state, unindexed_revisions = _convert_checkpoint(snapshot)
+    await _apply_logs(store, state, snapshot)
+    if violations := check_conservation(state, decode_fundings(snapshot), snapshot.revision).violations:
+        raise VerificationError(f"the ledger of format version=1 cannot be migrated: {'; '.join(violations)}")
+    for batch in split_into_batches({key: value for key, value in values.items() if key.startswith(_OTHER_PREFIXES)}):
+        await _write_values(store, snapshot, batch, [])
+    for member_id, last_revision in unindexed_revisions.items():
+        await _index_payers(store, history, state, member_id, last_revision)
+    # No batch has the next revision's payments key yet, and none will: the writes above consumed that revision.
+    return encode_state(state, "", 0) | encode_payments(state.payments, state.revision + 1)
 
 
 async def _write_values(store: Store, snapshot: Snapshot, puts: dict[str, bytes], deletes: list[str]) -> None:
@@ -142,8 +178,8 @@ def _convert_checkpoint(snapshot: Snapshot) -> tuple[LedgerState, dict[str, int]
 async def _apply_logs(store: Store, state: LedgerState, snapshot: Snapshot) -> None:
     """Apply the batches beyond the checkpoint, with the refunds that version 1 made for checks without evidence."""
     async for stored in iterate_logs(store, dict(state.sequences), get_last_sequences(snapshot)):
-        if stored.encoded.startswith(PREVIOUS_FORMAT_VERSION):
-            for closed in decode_value(set_current_version(stored.encoded), version1.Batch).closed_checks:
+        if stored.encoded.startswith(VERSION_1):
+            for closed in decode_value(set_current_version(stored.encoded), Version1Batch).closed_checks:
                 member_id = closed.convert_resolution().member_id
                 if closed.is_refunded and state.members[member_id].voided_revision is None:
                     state.members[member_id].find_settlement_batch(closed.job_revision).credit -= closed.credit

@@ -12,8 +12,9 @@ from collections.abc import Collection, Mapping
 import msgspec
 
 from shardex.accounting import layout
+from shardex.accounting.checkpoint import decode_members, list_member_selectors
 from shardex.ledger.accounts import Member
-from shardex.ledger.encoding import encode_value
+from shardex.ledger.encoding import encode_compressed_value, encode_value
 from shardex.ledger.payers import PayerTotals, Payments
 from shardex.store.interface import Selector, Snapshot, Store, split_into_batches
 
@@ -29,7 +30,7 @@ def encode_payments(payments: Mapping[str, Payments], checkpoint_revision: int) 
     for member_id, member_payments in payments.items():
         partitions[layout.get_partition(member_id)][member_id] = member_payments
     return {
-        f"{layout.get_payments_prefix(partition)}{checkpoint_revision:020}": encode_value(rows)
+        f"{layout.get_payments_prefix(partition)}{checkpoint_revision:020}": encode_compressed_value(rows)
         for partition, rows in partitions.items()
     }
 
@@ -46,11 +47,11 @@ class PayerIndex:
         Credit that the index lacks is omitted, and the treasury receives it.
         """
         snapshot = await self._store.read(
-            Selector(layout.get_members_key(partition)),
+            *list_member_selectors(partition),
             Selector(layout.get_payments_prefix(partition), is_prefix=True),
             *(Selector(layout.get_payers_prefix(partition) + member_id) for member_id in member_ids),
         )
-        members = _decode_members(snapshot, partition)
+        members = decode_members(snapshot, partition)
         members = {member_id: members[member_id] for member_id in member_ids}
         refunds = {}
         for member_id, totals in _sum_payments(snapshot, partition, members).items():
@@ -67,12 +68,12 @@ class PayerIndex:
         partition = self._compacted_partition = (self._compacted_partition + 1) % layout.PARTITION_COUNT
         payments_prefix, payers_prefix = layout.get_payments_prefix(partition), layout.get_payers_prefix(partition)
         snapshot = await self._store.read(
-            Selector(layout.get_members_key(partition)),
+            *list_member_selectors(partition),
             Selector(payments_prefix, is_prefix=True, limit=MAX_COMPACTED_KEY_COUNT),
             Selector(payers_prefix, is_prefix=True),
         )
         changes = {}  # An empty value deletes its key.
-        for member_id, totals in _sum_payments(snapshot, partition, _decode_members(snapshot, partition)).items():
+        for member_id, totals in _sum_payments(snapshot, partition, decode_members(snapshot, partition)).items():
             key, value = payers_prefix + member_id, encode_value(totals) if totals.settlement_batches else b""
             if value != (snapshot.entries[key].value if key in snapshot.entries else b""):
                 changes[key] = value
@@ -83,10 +84,6 @@ class PayerIndex:
                 return
         if compacted_keys := [key for key in snapshot.entries if key.startswith(payments_prefix)]:
             await self._store.transact({}, {}, compacted_keys)
-
-
-def _decode_members(snapshot: Snapshot, partition: int) -> dict[str, Member]:
-    return layout.decode_entry(snapshot, layout.get_members_key(partition), dict[str, Member])
 
 
 def _sum_payments(snapshot: Snapshot, partition: int, members: Mapping[str, Member]) -> dict[str, PayerTotals]:

@@ -1,4 +1,9 @@
-"""Ledger queries. Each sees every commit and conviction that was acknowledged before it began."""
+"""Ledger queries. Each sees every commit and conviction that was acknowledged before it began.
+
+In a small co-op, a query loads the checkpoint and applies the later batches itself, so it needs no settler and does not
+wait. In a large one that would stall a gateway's streams. There a query waits for the settler's next checkpoint, and
+reads only its own rows.
+"""
 
 import asyncio
 import time
@@ -6,7 +11,14 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_members, decode_state
+from shardex.accounting.checkpoint import (
+    ACCOUNTS,
+    CHECKPOINT_SELECTORS,
+    MEMBERS,
+    decode_members,
+    decode_state,
+    list_member_selectors,
+)
 from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
@@ -21,13 +33,17 @@ from shardex.ledger.request_id import parse_request_id
 from shardex.ledger.segment import RequestQuery
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
-from shardex.store.interface import Selector, Store
+from shardex.shared_query import SharedQuery
+from shardex.store.interface import Selector, Snapshot, Store
 from shardex.store.table import Table
 from shardex.tasks import ConcurrencyLimiter
 
 MAX_UNSETTLED_BATCH_COUNT = 20_000
 IDLE_TIME_RATIO = 3.0  # Loading the state takes at most a quarter of the process's time.
 BATCHES_PER_YIELD = 16
+MAX_LOADED_ROW_COUNT = 1000  # A co-op with more accounts and members is large.
+CHECKPOINT_TIMEOUT_S = 15.0
+CHECKPOINT_POLL_INTERVAL_S = 0.2
 # Lookups search segments on the coordinators, where too many would starve settlement.
 CONCURRENT_LOOKUP_COUNT = 4
 MAX_WAITING_LOOKUP_COUNT = 1024
@@ -53,6 +69,8 @@ class LedgerReader:
         self._lookup_limiter = ConcurrencyLimiter(CONCURRENT_LOOKUP_COUNT, MAX_WAITING_LOOKUP_COUNT, "request lookups")
         self._next_load_at_s = 0.0
         self._state: _LoadedLedger | None = None
+        self._summary_query = SharedQuery(self._read_summary)
+        self._heads_query = SharedQuery(self._read_heads)
 
     async def get_request(self, request_id: str) -> views.RequestView:
         """Describe the newest record. Raise NotFoundError if the request has none yet, or has expired."""
@@ -65,7 +83,7 @@ class LedgerReader:
         await self._refresh_member_states()
         member_ids = {job.signed_receipt.receipt.member_id for job in record.jobs}
         convicted_ids = member_ids & self._convictions.rows.keys()
-        keys = {layout.get_partition_key(layout.MEMBERS_PREFIX, member_id) for member_id in member_ids}
+        keys = {each.key for index in map(layout.get_partition, member_ids) for each in MEMBERS.list_selectors(index)}
         keys |= {layout.get_unverifiable_key(get_job_check_id(job)) for job in record.jobs if job.disposition}
         subsidized_prefix = layout.get_subsidized_prefix(record.request_id)
         snapshot = await self._store.read(*map(Selector, keys), Selector(subsidized_prefix, is_prefix=True))
@@ -73,7 +91,7 @@ class LedgerReader:
         is_subsidized = any(record.request_id in group for group in subsidized_groups)
         is_reversed = record.is_reversal and not is_subsidized  # A reversal after the subsidy has no effect.
         revision = (record.is_reversal and record.prior_revision) or logged.revision
-        members = decode_members(snapshot, member_ids)
+        members = MEMBERS.decode_rows(snapshot, member_ids)
         convicted_ids |= {member_id for member_id in member_ids if members[member_id].voided_revision is not None}
 
         def create_job_view(job: JobRecord) -> views.JobView:
@@ -123,10 +141,15 @@ class LedgerReader:
         }
 
     async def get_audit_totals(self) -> views.AuditView:
-        ledger = await self._get_state()
-        counts, opened_at_s = ledger.state.check_counts, ledger.oldest_check_opened_at_s
+        if summary := await self._wait_for_large_checkpoint():
+            job_count, counts = summary.job_count, summary.check_counts
+            opened_at_s = _find_oldest_check_time_s(await self._heads_query.get_result())
+        else:
+            ledger = await self._get_state()
+            job_count = sum(member.job_count for member in ledger.state.members.values())
+            counts, opened_at_s = ledger.state.check_counts, ledger.oldest_check_opened_at_s
         return views.AuditView(
-            sum(member.job_count for member in ledger.state.members.values()),
+            job_count,
             counts.replica_check_count,
             counts.escalation_count,
             counts.screen_count,
@@ -134,7 +157,16 @@ class LedgerReader:
         )
 
     async def get_balance(self, account_id: str) -> views.BalanceView:
-        return _create_balance_view(await self._get_state(), account_id)
+        if account_id == TREASURY_ACCOUNT_ID or not await self._wait_for_large_checkpoint():
+            return _create_balance_view(await self._get_state(), account_id)
+        partition = layout.get_partition(account_id)
+        selectors = *ACCOUNTS.list_selectors(partition), *list_member_selectors(partition)
+        snapshot = await self._store.read(Selector(layout.GRANTED_PREFIX + account_id), *selectors)
+        state, fundings = LedgerState(), decode_fundings(snapshot)
+        state.accounts.update(ACCOUNTS.decode_rows(snapshot, [account_id]))
+        state.members.update(decode_members(snapshot, partition))
+        add_debts(state.accounts, fundings)
+        return _create_balance_view(_LoadedLedger(state, fundings, None, snapshot.revision, 0), account_id)
 
     async def list_balances(self) -> list[views.BalanceView]:
         ledger = await self._get_state()
@@ -143,9 +175,8 @@ class LedgerReader:
 
     async def check_conservation(self) -> views.ConservationReport:
         """Check one snapshot of the ledger, which need not be idle."""
-        partitions_selector = Selector(layout.WITHDRAWALS_PREFIX, is_prefix=True)
         async with self._load_lock:
-            ledger = await retry_on_truncation(lambda: self._load_state(partitions_selector))
+            ledger = await retry_on_truncation(lambda: self._load_state(is_exact=True))
         return check_conservation(ledger.state, ledger.fundings, ledger.revision)
 
     def _is_suspect(self, member_id: str, record: RequestRecord) -> bool:
@@ -168,18 +199,46 @@ class LedgerReader:
                 self._state = await retry_on_truncation(self._load_state)
             return self._state
 
-    async def _load_state(self, *extra_selectors: Selector) -> _LoadedLedger:
-        """Load the checkpoint, and apply the batches that the settler has not reached."""
+    async def _read_summary(self) -> layout.Summary:
+        snapshot = await self._store.read(Selector(layout.SUMMARY_KEY))
+        return layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
+
+    async def _read_heads(self) -> Snapshot:
+        return await self._store.read(HEADS_SELECTOR)
+
+    async def _wait_for_large_checkpoint(self) -> layout.Summary | None:
+        """Return the summary of a checkpoint with every earlier commit and conviction; None if the co-op is small."""
+        if (summary := await self._summary_query.get_result()).row_count <= MAX_LOADED_ROW_COUNT:
+            return None
+        await self._convictions.refresh()
+        conviction_count, deadline_s = len(self._convictions.rows), get_monotonic_s() + CHECKPOINT_TIMEOUT_S
+        sequences = get_last_sequences(await self._heads_query.get_result())
+        while summary.conviction_count < conviction_count or any(
+            summary.sequences.get(writer_id, 0) < sequence for writer_id, sequence in sequences.items()
+        ):
+            if get_monotonic_s() > deadline_s:
+                raise UnavailableError(
+                    f"settlement is over {CHECKPOINT_TIMEOUT_S:g} s behind; is a coordinator running?"
+                )
+            await asyncio.sleep(CHECKPOINT_POLL_INTERVAL_S)
+            summary = await self._summary_query.get_result()
+        return summary
+
+    async def _load_state(self, is_exact: bool = False) -> _LoadedLedger:
+        """If `is_exact`, the result has the withdrawals, and describes the store at one revision."""
         await asyncio.sleep(self._next_load_at_s - get_monotonic_s())
         self._load_count += 1
+        needs_later_batches = is_exact or not await self._wait_for_large_checkpoint()
         await self._convictions.refresh()
         convicted_ids = list(self._convictions.rows)
-        granted_selector = Selector(layout.GRANTED_PREFIX, is_prefix=True)
-        snapshot = await self._store.read(HEADS_SELECTOR, granted_selector, *CHECKPOINT_SELECTORS, *extra_selectors)
-        started_at_s = time.thread_time()
-        state, last_sequences = decode_state(snapshot), get_last_sequences(snapshot)
-        fundings = decode_fundings(snapshot)
-        busy_s = time.thread_time() - started_at_s
+        prefixes = [layout.GRANTED_PREFIX, *[layout.WITHDRAWALS_PREFIX] * is_exact]
+        selectors = [HEADS_SELECTOR, *CHECKPOINT_SELECTORS, *(Selector(prefix, is_prefix=True) for prefix in prefixes)]
+        snapshot = await self._store.read(*selectors)
+        is_large = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).row_count > MAX_LOADED_ROW_COUNT
+        started_at_s = get_monotonic_s()
+        state = await asyncio.to_thread(decode_state, snapshot) if is_large else decode_state(snapshot)
+        fundings, busy_s = decode_fundings(snapshot), get_monotonic_s() - started_at_s
+        last_sequences = get_last_sequences(snapshot) if needs_later_batches else state.sequences
         batch_count = sum(last_sequences.values()) - sum(state.sequences.values())
         if batch_count > MAX_UNSETTLED_BATCH_COUNT:
             raise UnavailableError(f"settlement is {batch_count} batches behind; is a coordinator running?")
@@ -192,9 +251,12 @@ class LedgerReader:
         state.convict_members(convicted_ids)
         add_debts(state.accounts, fundings)
         self._next_load_at_s = get_monotonic_s() + IDLE_TIME_RATIO * busy_s
-        times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
-        oldest_at_s = min((time_s for time_s in times_s if time_s is not None), default=None)
-        return _LoadedLedger(state, fundings, oldest_at_s, snapshot.revision, self._load_count)
+        return _LoadedLedger(state, fundings, _find_oldest_check_time_s(snapshot), snapshot.revision, self._load_count)
+
+
+def _find_oldest_check_time_s(snapshot: Snapshot) -> float | None:
+    times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
+    return min((time_s for time_s in times_s if time_s is not None), default=None)
 
 
 def _create_member_view(member: Member, account: Account) -> views.MemberView:

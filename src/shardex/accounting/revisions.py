@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct
 
 from shardex.accounting import layout
-from shardex.ledger.encoding import decode_value, encode_value, set_current_version
+from shardex.ledger.encoding import FORMAT_VERSION, decode_value, encode_value, set_current_version
 from shardex.store.interface import Entry, Export
 
 
@@ -30,16 +30,19 @@ def unstamp_entry(entry: Entry) -> Entry:
 
 
 def pin_revisions(export: Export) -> Iterator[tuple[str, bytes]]:
-    """Yield the keys and values to back up."""
-    offset_values = {}
+    """Yield the keys and values to back up. No version rises, so the release that wrote them can restore them."""
+    offset_values, version = {}, b""
     for key, entry in export.entries:
+        if key.startswith("ledger/"):
+            version = max(version, entry.value[:1])
         if key == layout.REVISION_OFFSET_KEY:
             offset_values[key] = entry.value
         elif key.startswith((layout.BATCH_PREFIX, layout.UNVERIFIABLE_PREFIX)):
-            yield key, encode_value(_StampedValue(*unstamp_entry(entry), is_pinned=True))
+            yield key, entry.value[:1] + encode_value(_StampedValue(*unstamp_entry(entry), is_pinned=True))[1:]
         else:
             yield key, entry.value
-    yield layout.REVISION_OFFSET_KEY, encode_value(decode_revision_offset(offset_values) + export.revision)
+    offset = encode_value(decode_revision_offset(offset_values) + export.revision)
+    yield layout.REVISION_OFFSET_KEY, (version or FORMAT_VERSION) + offset[1:]
 
 
 def decode_revision_offset(values: Mapping[str, bytes | memoryview]) -> int:

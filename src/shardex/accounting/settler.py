@@ -8,13 +8,8 @@ from collections.abc import Mapping
 from typing import Any
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import (
-    CHECKPOINT_SELECTORS,
-    decode_state,
-    encode_state,
-    encode_subsidized_ids,
-    select_writes,
-)
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, CheckpointEncoder, decode_state, encode_subsidized_ids
+from shardex.accounting.idle_accounts import IdleAccountRecaller
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.accounting.standings import StandingPublisher
@@ -35,8 +30,8 @@ BACKLOG_BATCH_COUNT = 1000
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
 # After a rollback, no credit settles by age until nodes have had this long to return the lost convictions.
 ROLLBACK_SETTLEMENT_DELAY_S = 600.0
-MAX_ROUND_SIZE_BYTES = 32 << 20
-# A busy co-op rewrites its whole checkpoint in every round, so a large one is followed by a pause.
+MAX_ROUND_SIZE_BYTES = 24 << 20
+# In a busy co-op most rows change in every round, however short, so a large checkpoint is followed by a pause.
 CHECKPOINT_BYTES_PER_S = 500_000
 MAX_PAUSE_S = 1.0
 MAX_REFUNDED_MEMBER_COUNT = 1000  # Per round.
@@ -57,12 +52,13 @@ class Settler:
         self._store = store
         self._payer_index = PayerIndex(store)
         self._standings = StandingPublisher(store)
+        self._recaller = IdleAccountRecaller(store)
         self._convictions = convictions
         self._suspensions = suspensions
         self._disputes = create_dispute_table(store)
         self._settler_id = settler_id
         self._state: LedgerState | None = None  # Equal to the checkpoint at `_summary_revision`.
-        self._stored_values: dict[str, bytes] = {}
+        self._encoder = CheckpointEncoder(Snapshot(0, {}))  # Valid while `_state` is.
         self._summary_revision = -1
         self._rollback_revision = 0  # Of ROLLBACK_KEY. After a rollback, `_summary_revision` can recur.
         self._aging_resumes_at_s = 0.0
@@ -85,6 +81,7 @@ class Settler:
         await self._run_rounds()
         if self._state is not None:
             await self._standings.write_standings(self._get_checkpoint_conditions())
+            await self._recaller.write_recall(self._get_checkpoint_conditions())
 
     async def _run_rounds(self) -> None:
         max_size_bytes = MAX_ROUND_SIZE_BYTES
@@ -199,8 +196,9 @@ class Settler:
         snapshot = await self._store.read(*CHECKPOINT_SELECTORS)
         if layout.get_revision(snapshot, layout.SUMMARY_KEY) != self._summary_revision:
             raise UnavailableError(f"another settler wrote a checkpoint after revision={self._summary_revision}")
-        self._stored_values = {key: entry.value for key, entry in snapshot.entries.items()}
+        self._encoder = CheckpointEncoder(snapshot)
         await self._standings.load_stored()
+        self._recaller.forget_stored()
         state = decode_state(snapshot)
         state.start_recording_payments()
         return state
@@ -209,11 +207,10 @@ class Settler:
         return {layout.SUMMARY_KEY: self._summary_revision, ROLLBACK_KEY: self._rollback_revision}
 
     async def _write_checkpoint(self, state: LedgerState, transaction: Transaction, revision_offset: int) -> None:
-        values = encode_state(state, self._settler_id, len(self._convictions.rows))
+        changes = self._encoder.encode_changes(state, self._settler_id, len(self._convictions.rows))
         transaction.conditions |= self._get_checkpoint_conditions()
-        puts = select_writes(values, self._stored_values)
-        transaction.puts |= puts
-        transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
+        transaction.puts |= {key: value for key, value in changes.items() if value}
+        transaction.deletes += [key for key, value in changes.items() if not value]
         pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
         # It exceeds the ledger revision in every earlier key. `state.revision` does not, after a round without a batch.
         transaction.puts.update(encode_payments(state.payments, revision_offset + self._summary_revision + 1))
@@ -222,10 +219,11 @@ class Settler:
         if revision is None:
             return
         self.is_leader = True
-        self._state, self._stored_values = state, self._stored_values | puts
+        self._state = state
         self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
         self._paused_until_s = get_monotonic_s() + pause_s
         self._unrefunded_member_ids = {key for key, member in state.members.items() if member.unrefunded_credit}
         self._payer_ids = state.payer_ids
         self._standings.update_standings(state.members)
+        self._recaller.update_accounts(state)
         self._refunds = {key: value for key, value in self._refunds.items() if state.members[key].unrefunded_credit}

@@ -42,12 +42,16 @@ __all__ = ["CommitUnknownError", "LedgerWriter", "Reservation"]
 logger = logging.getLogger(__name__)
 
 GROUP_COMMIT_INTERVAL_S = 0.1  # A commit costs etcd milliseconds of CPU, whatever its size.
+# Many writers commit less often, down to MAX_GROUP_COMMIT_INTERVAL_S. etcd keeps 5,000 writes for a slow follower.
+MAX_COOPERATIVE_COMMITS_PER_S = 512
+MAX_GROUP_COMMIT_INTERVAL_S = 0.5
 BACKGROUND_COMMIT_INTERVAL_S = 0.2  # For resolutions and counters, which nobody waits for.
 POLL_INTERVAL_S = 0.5
 CLOSE_TIMEOUT_S = 3.0
 FLUSH_TIMEOUT_S = 20.0  # For closing with queued records, which no other gateway can write.
-# The archiver keeps every batch from an open check onward, so an older check is written again.
-CARRY_INTERVAL_S = 15.0
+# The archiver keeps every batch from an open check onward, so an older check is written again. A stream's next record
+# replaces its provisional checks sooner than this.
+CARRY_INTERVAL_S = 30.0
 MAX_CARRIED_CHECK_COUNT = 2000  # Per batch, as are the next two.
 MAX_BATCH_JOB_COUNT = 4000
 MAX_RESOLUTION_COUNT = 700
@@ -320,6 +324,9 @@ class LedgerWriter:
             interval_s = BACKGROUND_COMMIT_INTERVAL_S
         else:
             interval_s = HEARTBEAT_INTERVAL_S
+        if not self._allowances.has_waiters:
+            shared_interval_s = self._ring.writer_count / MAX_COOPERATIVE_COMMITS_PER_S
+            interval_s = max(interval_s, min(shared_interval_s, MAX_GROUP_COMMIT_INTERVAL_S))
         return self._committed_at_s + get_tick_delay_s(interval_s, self._committed_at_unix_s) - get_monotonic_s()
 
     async def _commit_when_due(self) -> None:
@@ -477,11 +484,8 @@ class LedgerWriter:
             self._marked_at_s = get_monotonic_s()
             self._carry_sequence, self._marked_sequence = self._marked_sequence, self._appender.head.sequence
         entries = itertools.islice(self._appender.open_checks.entries.items(), MAX_CARRIED_CHECK_COUNT)
-        return limit_checks(
-            check
-            for check_id, (sequence, check) in entries
-            if sequence <= self._carry_sequence and check_id not in self._resolutions
-        )
+        old_entries = itertools.takewhile(lambda entry: entry[1][0] <= self._carry_sequence, entries)
+        return limit_checks(check for check_id, (_, check) in old_entries if check_id not in self._resolutions)
 
     def _record_commit(self) -> None:
         self._committed_at_s, self._committed_at_unix_s = get_monotonic_s(), time.time()
@@ -492,10 +496,11 @@ class LedgerWriter:
         snapshot = await self._store.read(*selectors, Selector(layout.RECALL_PREFIX, is_prefix=True))
         recalls = layout.decode_entries(snapshot, layout.RECALL_PREFIX, list[str])
         recalls.pop(self.writer_id, None)
-        self._allowances.select_returns(set().union(*recalls.values()))
+        self._allowances.select_returns(sorted(set().union(*recalls.values())))
         if self._ring.is_outdated(snapshot):
             snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.FENCE_KEY))
             self._ring.update_writers(snapshot)
+        self._allowances.writer_count = self._ring.writer_count
         self._suspects = self._ring.find_suspects(snapshot, get_monotonic_s())
         if self._suspects:
             self._wakeup.set()

@@ -1,13 +1,10 @@
 """Batches: the entries of a gateway's log. The store revision that wrote a batch orders it among all logs."""
 
 import math
-from typing import NamedTuple
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from shardex.ledger import version1
-from shardex.ledger.encoding import PREVIOUS_FORMAT_VERSION, decode_value, set_current_version
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord, Resolution
 
@@ -69,30 +66,6 @@ class Batch(Struct, array_like=True):
     sent_request_ids: list[str] = []  # Their provisional charges are final.
     orphaned_request_ids: list[str] = []  # The writer cannot learn whether their answers were sent.
     fenced_at_s: int = 0  # Unix time. Set if `closed_writer_id` was fenced, and so may still have requests to charge.
-
-
-class StoredBatch(NamedTuple):
-    revision: int
-    writer_id: str
-    sequence: int
-    encoded: bytes
-
-    def decode_batch(self) -> Batch:
-        if self.encoded.startswith(PREVIOUS_FORMAT_VERSION):
-            return _convert_batch(decode_value(set_current_version(self.encoded), version1.Batch))
-        return decode_value(self.encoded, Batch)
-
-
-def _convert_batch(batch: version1.Batch) -> Batch:
-    return Batch(
-        batch.closed_writer_id,
-        batch.withdrawals,
-        [request.convert_request() for request in batch.requests],
-        batch.returns,
-        [ClosedCheck(closed.convert_resolution(), closed.job_revision) for closed in batch.closed_checks],
-        CheckCounts(*batch.check_counts),
-        [OpenCheck(each.job.convert_job(), each.opened_at_s, each.job_revision, []) for each in batch.carried_checks],
-    )
 
 
 def get_check_id(record: Receipt | Resolution) -> CheckId:
@@ -176,12 +149,12 @@ class OpenChecks:
         result = OpenChecks()
         result.entries = self.entries.copy()
         result.apply_batch(batch, sequence, 0)
-        remaining = list(result.entries.values())
-        if not remaining:
+        if not result.entries:
             return sequence + 1, None, set()
-        jobs = (check.job for _, check in remaining if check.job.is_running and check.opened_at_s < math.inf)
-        member_ids = {job.signed_receipt.receipt.member_id for job in jobs}
-        return remaining[0][0], min(check.opened_at_s for _, check in remaining), member_ids
+        due_checks = [check for _, check in result.entries.values() if check.opened_at_s < math.inf]
+        member_ids = {check.job.signed_receipt.receipt.member_id for check in due_checks if check.job.is_running}
+        first_sequence, _ = next(iter(result.entries.values()))
+        return first_sequence, min((check.opened_at_s for check in due_checks), default=math.inf), member_ids
 
     def select_latest(self, check: OpenCheck) -> OpenCheck:
         """An adoption may bring the provisional check of a job whose final check, or its remainder, is already here."""

@@ -1,6 +1,7 @@
-"""The encoding of every stored ledger value: a version byte, then MessagePack."""
+"""The encoding of every stored ledger value: a version byte, then MessagePack, which zlib may have compressed."""
 
 import functools
+import zlib
 from typing import Any, TypeVar
 
 import msgspec
@@ -9,10 +10,10 @@ from shardex.errors import UnavailableError, VerificationError
 
 ValueT = TypeVar("ValueT")
 
-FORMAT_VERSION = b"\x03"
-PREVIOUS_FORMAT_VERSION = b"\x01"  # The version that needs a migration.
-# Version 3 only adds keys, and trailing fields with defaults, so version 2 is read in place.
-_READABLE_VERSIONS = (FORMAT_VERSION, b"\x02")
+FORMAT_VERSION = b"\x04"
+EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x03")  # See `accounting.migration` and `ledger.earlier_batches`.
+MIN_COMPRESSED_SIZE_BYTES = 512
+_COMPRESSION_MARKER = b"\xc1"  # MessagePack never uses this byte.
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -20,21 +21,30 @@ def encode_value(value: object) -> bytes:
     return FORMAT_VERSION + _encoder.encode(value)
 
 
+def encode_compressed_value(value: object) -> bytes:
+    """Like `encode_value`, for rows with hexadecimal IDs and similar numbers, which shrink to about half."""
+    encoded = _encoder.encode(value)
+    if len(encoded) < MIN_COMPRESSED_SIZE_BYTES:
+        return FORMAT_VERSION + encoded
+    return FORMAT_VERSION + _COMPRESSION_MARKER + zlib.compress(encoded, 1)
+
+
 def set_current_version(encoded: bytes) -> bytes:
-    """Make a value of version 1 decodable. The caller must decode it with that version's type."""
-    return FORMAT_VERSION + encoded[1:] if encoded.startswith(PREVIOUS_FORMAT_VERSION) else encoded
+    """Make a value of an earlier version decodable. The caller must decode it with that version's type."""
+    return FORMAT_VERSION + encoded[1:] if encoded.startswith(EARLIER_FORMAT_VERSIONS) else encoded
 
 
 def decode_value(encoded: bytes, value_type: type[ValueT]) -> ValueT:
-    if encoded[:1] == PREVIOUS_FORMAT_VERSION:
-        raise UnavailableError("the ledger has format version=1 until a coordinator migrates it")
-    if encoded[:1] not in _READABLE_VERSIONS:
+    if encoded[:1] in EARLIER_FORMAT_VERSIONS:
+        raise UnavailableError(f"the ledger has format version={encoded[0]} until a coordinator migrates it")
+    if encoded[:1] != FORMAT_VERSION:
         raise VerificationError(
             f"ledger value has format version=0x{encoded[:1].hex()}; expected 0x{FORMAT_VERSION.hex()}"
         )
     try:
-        value: ValueT = _get_decoder(value_type).decode(memoryview(encoded)[1:])  # type: ignore[arg-type]
-    except msgspec.DecodeError as error:
+        content = zlib.decompress(encoded[2:]) if encoded[1:2] == _COMPRESSION_MARKER else memoryview(encoded)[1:]
+        value: ValueT = _get_decoder(value_type).decode(content)  # type: ignore[arg-type]
+    except (msgspec.DecodeError, zlib.error) as error:
         raise VerificationError(f"ledger value is not a valid {value_type.__name__}: {error}") from None
     return value
 

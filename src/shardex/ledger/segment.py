@@ -14,8 +14,8 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from shardex.errors import VerificationError
-from shardex.ledger.batch import StoredBatch
 from shardex.ledger.encoding import decode_value, encode_value, set_current_version
+from shardex.ledger.packing import StoredBatch
 from shardex.ledger.records import RequestRecord
 from shardex.ledger.request_id import parse_request_id
 
@@ -93,8 +93,7 @@ def merge_spans(spans: Sequence[Span]) -> Span:
 
 def select_requests(stored: StoredBatch, query: RequestQuery) -> list[LoggedRequest]:
     is_in_range = query.first_revision <= stored.revision <= query.last_revision
-    # The substring search skips most batches without decoding them.
-    if not is_in_range or (query.request_id or query.member_id).encode() not in stored.encoded:
+    if not (is_in_range and stored.may_hold_id(query.request_id or query.member_id)):
         return []
     requests = stored.decode_batch().requests
     return [LoggedRequest(stored.revision, request) for request in requests if query.matches_request(request)]
@@ -105,10 +104,10 @@ def build_segment(batches: Sequence[StoredBatch]) -> tuple[str, Span, bytes]:
     header = _Header([], collections.defaultdict(list))
     offset = 0
     for batch_index, stored in enumerate(batches):
-        requests = stored.decode_batch().requests
-        for member_id in {job.signed_receipt.receipt.member_id for request in requests for job in request.jobs}:
+        member_ids, request_ids = stored.list_ids()
+        for member_id in member_ids:
             header.batch_indexes[member_id].append(batch_index)
-        times_ms = [parse_request_id(request.request_id).created_at_ms for request in requests]
+        times_ms = [parse_request_id(request_id).created_at_ms for request_id in request_ids]
         span = Span(stored.revision, stored.revision, min(times_ms, default=2**48), max(times_ms, default=0))
         digest = blake3(stored.encoded).digest()
         header.batches.append(_BatchEntry(span, stored.writer_id, stored.sequence, offset, len(stored.encoded), digest))
@@ -145,7 +144,7 @@ def _read_header(name: str, file: BinaryIO, header_type: type[_HeaderT]) -> _Hea
     encoded = file.read(min(size_bytes, MAX_HEADER_SIZE_BYTES))
     if not name.endswith(blake3(encoded).hexdigest()):
         raise VerificationError(f"the header of segment={name} does not match its digest")
-    return decode_value(set_current_version(encoded), header_type)  # Both versions have the same header.
+    return decode_value(set_current_version(encoded), header_type)  # All versions have the same header.
 
 
 def _read_batch(name: str, file: BinaryIO, header_end: int, entry: _BatchEntry) -> StoredBatch:

@@ -30,6 +30,7 @@ class LedgerState:
         self.members: dict[str, Member] = collections.defaultdict(Member)
         self.payments: dict[str, Payments] = collections.defaultdict(list)  # By member ID, since the last checkpoint.
         self.payer_ids: list[str] = []
+        self.active_account_ids: set[str] = set()  # With a record or a withdrawal, since the settler cleared it.
         # By writer ID, then request ID.
         self.provisional_charges: dict[str, dict[str, ProvisionalCharge]] = collections.defaultdict(dict)
         self.adopted_tickets = AdoptedTickets()
@@ -52,6 +53,7 @@ class LedgerState:
                 charge.is_orphaned = True
         for account_id, credit in batch.withdrawals.items():
             self.accounts[account_id].add_allowance(writer_id, credit)
+        self.active_account_ids.update(batch.withdrawals, (request.account_id for request in batch.requests))
         max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
         max_job_count = min(max(max_job_count, MIN_SETTLEMENT_BATCH_JOB_COUNT), MAX_SETTLEMENT_BATCH_JOB_COUNT)
         self.adopted_tickets.apply_checks(batch, writer_id)

@@ -11,10 +11,10 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError, UnavailableError
 from shardex.gateway.frontend.errors import BodyTimeoutError, ForbiddenError
 from shardex.gateway.frontend.parameters import MAX_BODY_SIZE_BYTES
-from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.registry.access import find_api_key, is_api_key_uncertain
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
+from shardex.shared_query import SharedQuery
 from shardex.trust.state import LEASE_DURATION_S
 
 BODY_TIMEOUT_S = 30.0

@@ -15,7 +15,6 @@ from shardex.errors import NotFoundError, ShardexError
 from shardex.gateway.frontend.access import authenticate_request, read_body, require_admin
 from shardex.gateway.frontend.parameters import parse_body
 from shardex.gateway.frontend.responses import create_json_response
-from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.gateway.scheduler.auditing.epochs import PublicEpochs
 from shardex.ledger.views import MemberView
 from shardex.node.evidence import stream_evidence
@@ -24,6 +23,7 @@ from shardex.registry.access import list_account_ids
 from shardex.registry.records import ApiKeyRecord, MemberRecord
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import refresh_suspensions
+from shardex.shared_query import SharedQuery
 from shardex.trust.identity import Role, expand_id, resolve_id
 
 MAX_TAINTED_REQUEST_COUNT = 100_000

@@ -13,9 +13,9 @@ from shardex.errors import UnavailableError
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
-from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.gateway.health import HealthMonitor
 from shardex.node.runtime import Node
+from shardex.shared_query import SharedQuery
 
 MAX_LISTED_COUNT = 200  # Of the newest convictions, and of the newest revocations.
 _CONVICTION_SUMMARIES = {  # By the pattern of a stored reason; the first match applies.

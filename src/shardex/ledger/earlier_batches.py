@@ -1,14 +1,20 @@
-"""Reads batches of format version 1. Archive segments are immutable, so the migration cannot rewrite those."""
+"""Converts batches of format versions 1 to 3. Logs and segments are immutable, so that happens when they are read.
+
+Versions 2 and 3 stored a `Batch` as it is, so it and its parts may only gain trailing fields with defaults.
+"""
 
 from msgspec import Struct
 
+from shardex.ledger import batch as current
+from shardex.ledger.encoding import decode_value, set_current_version
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome, RequestRecord, Resolution
 
+VERSION_1 = b"\x01"
 _REFUNDED_OUTCOME = 2
 
 
-class Job(Struct, array_like=True):
+class _Job(Struct, array_like=True):
     signed_receipt: SignedReceipt
     credit: int
     disposition: int
@@ -20,11 +26,11 @@ class Job(Struct, array_like=True):
         return JobRecord(self.signed_receipt, self.credit, Disposition(self.disposition))
 
 
-class Request(Struct, array_like=True):
+class _Request(Struct, array_like=True):
     request_id: str
     account_id: str
     ended_at_s: float
-    jobs: list[Job]
+    jobs: list[_Job]
     is_screen: bool
     is_tainted: bool
     fee: int
@@ -36,14 +42,14 @@ class Request(Struct, array_like=True):
         return RequestRecord(**fields)
 
 
-class OpenCheck(Struct, array_like=True):
-    job: Job
+class _OpenCheck(Struct, array_like=True):
+    job: _Job
     payer_id: str
     opened_at_s: float
     job_revision: int
 
 
-class ClosedCheck(Struct, array_like=True):
+class _ClosedCheck(Struct, array_like=True):
     resolution: tuple[bytes, int, str, int]
     payer_id: str
     credit: int
@@ -57,11 +63,29 @@ class ClosedCheck(Struct, array_like=True):
         return Resolution(*self.resolution[:3], Outcome.EXCUSED if self.is_refunded else Outcome(self.resolution[3]))
 
 
-class Batch(Struct, array_like=True):
+class Version1Batch(Struct, array_like=True):
     closed_writer_id: str | None
     withdrawals: dict[str, int]
-    requests: list[Request]
+    requests: list[_Request]
     returns: dict[str, int]
-    closed_checks: list[ClosedCheck]
+    closed_checks: list[_ClosedCheck]
     check_counts: tuple[int, int, int]
-    carried_checks: list[OpenCheck]
+    carried_checks: list[_OpenCheck]
+
+
+def decode_earlier_batch(encoded: bytes) -> current.Batch:
+    if not encoded.startswith(VERSION_1):
+        return decode_value(set_current_version(encoded), current.Batch)
+    batch = decode_value(set_current_version(encoded), Version1Batch)
+    return current.Batch(
+        batch.closed_writer_id,
+        batch.withdrawals,
+        [request.convert_request() for request in batch.requests],
+        batch.returns,
+        [current.ClosedCheck(closed.convert_resolution(), closed.job_revision) for closed in batch.closed_checks],
+        current.CheckCounts(*batch.check_counts),
+        [
+            current.OpenCheck(check.job.convert_job(), check.opened_at_s, check.job_revision, [])
+            for check in batch.carried_checks
+        ],
+    )
