@@ -44,8 +44,8 @@ RECORD_INTERVAL_S = 25.0
 CHECK_DURATION_S = 2.0
 DISPOSITION_WEIGHTS = {Disposition.UNDRAWN: 0.9, Disposition.SCREEN: 0.093, Disposition.REPLICA: 0.007}
 ENTRY_OVERHEAD_BYTES = 45  # etcd's checksum, revisions and framing.
-READ_COPY_COUNT = 3  # Two nodes answer a read, and the earlier one may have to answer again.
-WRITE_COPY_COUNT = 2  # The leader sends a write to both followers.
+READ_COPY_COUNT = 2  # Two nodes answer a read. One of them then repeats the keys, unless the store is idle.
+WRITE_COPY_COUNT = 3  # A follower forwards a write to the leader, which sends it to both followers.
 
 role = contextvars.ContextVar("role", default="load generator")
 counters = collections.Counter()
@@ -80,6 +80,7 @@ class CountingStore(simulation.MemoryStore):
 
     def _count_call(self, kind, values, started_at_s):
         counters["calls", kind] += 1
+        counters["repeated"] += sum(len(key) + ENTRY_OVERHEAD_BYTES for key in values) * (kind == "read")
         for key, value in values.items():
             counters[kind, "/".join(key.split("/")[:2])] += len(key) + len(value) + ENTRY_OVERHEAD_BYTES
         counters["cpu", role.get()] -= time.perf_counter() - started_at_s
@@ -233,7 +234,8 @@ def print_counters(duration_s):
         calls = f"{counters['calls', kind] / duration_s:,.0f} calls/s"
         print(f"{kind}: {calls}, {totals[kind]:.2f} MB/s: {', '.join(parts)}")
     print(f"records: {counters['written', 'ledger/batch'] / request_count:,.0f} bytes per request")
-    print(f"sent by etcd: at most {READ_COPY_COUNT * totals['read'] + WRITE_COPY_COUNT * totals['written']:.1f} MB/s")
+    client_rate = READ_COPY_COUNT * totals["read"] + counters["repeated"] / duration_s / 1e6
+    print(f"etcd would send {client_rate:.1f} MB/s to clients, {WRITE_COPY_COUNT * totals['written']:.1f} to its peers")
     print(f"largest transaction: {counters['largest transaction'] / 1e6:.2f} MB; conflicts: {counters['conflicts']}")
     for key, cpu_s in sorted(item for item in counters.items() if item[0][0] == "cpu"):
         print(f"CPU of {key[1]}: {cpu_s / duration_s:.2f} cores, {1e6 * cpu_s / request_count:.0f} us per request")

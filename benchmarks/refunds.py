@@ -126,7 +126,7 @@ async def generate_history(options):
                 memory.apply_transaction({}, {layout.HEAD_PREFIX + HISTORY_WRITER_ID: encode_value(head)}, ())
                 while await settlement._settler._run_round(MAX_ROUND_SIZE_BYTES):  # `run` would pause between rounds.
                     pass
-                await settlement._settler.compact_payer_index()
+                await settlement._payer_index.compact_next_partition()
                 memory.apply_transaction({}, {}, [key for key in memory.entries if key.startswith(layout.BATCH_PREFIX)])
     history.values = {key: entry.value for key, entry in memory.entries.items()}
     return history

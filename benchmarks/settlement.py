@@ -1,11 +1,13 @@
-"""How fast a coordinator settles and archives while it renews leases: python -m benchmarks.settlement --help
+"""How fast coordinators settle and archive on etcd while they renew leases: python -m benchmarks.settlement --help
 
-The gateways' logs are filled while the coordinator is paused, so the result is a capacity. One replica is the second
-archive host. The run fails unless the members' credit equals the credit in the logs.
+The gateways' logs are filled while the coordinators are paused, so the result is a capacity. The records are those of
+`benchmarks.ledger_traffic`, with a stream's interim records closer together. The run fails unless the members' credit
+equals the credit in the logs.
 """
 
 import argparse
 import asyncio
+import collections
 import contextlib
 import functools
 import logging
@@ -22,57 +24,64 @@ import msgspec
 import psutil
 import uvloop
 
-from benchmarks.ledger import JOB_CREDIT, JOBS_PER_REQUEST, create_job, get_cpu_s
+from benchmarks.ledger import get_cpu_s
+from benchmarks.ledger_traffic import Population, create_screen
 from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state
 from shardex.cluster.operator import Operator
-from shardex.ledger.accounts import SettlementBatch
-from shardex.ledger.batch import Batch, ClosedCheck
-from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord, Resolution
+from shardex.ledger.batch import Batch, get_job_check_id
+from shardex.ledger.records import Disposition, Outcome, Resolution
 from shardex.ledger.request_id import create_request_id
-from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import RenewLease
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
 from shardex.store.interface import Selector
+from shardex.store.versions import require_current_format
 from shardex.tasks import retry_until_available
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
 from shardex.trust.revocation import EMPTY_SET_DIGEST
 from tests.store.etcd_cluster import EtcdCluster, find_free_ports
 
-PENDING_SETTLEMENT_BATCH_COUNT = 8
 RENEWAL_INTERVAL_S = 1.0  # Per connection.
+BATCHES_PER_RECORD = 4  # From one record of a stream to its next.
 
 
-async def write_checkpoint(store, member_ids):
-    """Write the state of a co-op that has run for long, without credit."""
-    state = LedgerState()
-    for member_id in member_ids:
-        batches = [
-            SettlementBatch(0, int(time.time()), MAX_SETTLEMENT_BATCH_JOB_COUNT)
-            for _ in range(PENDING_SETTLEMENT_BATCH_COUNT)
-        ]
-        state.members[member_id].settlement_batches = batches
-    await store.transact({}, encode_state(state, "", 0))
-
-
-async def fill_log(store, member_ids, batch_count, request_count):
-    writer_id = os.urandom(8).hex()
-    appender = LogAppender(store, writer_id)
+async def fill_log(store, population, gateway_index, options):
+    """Return the number of batches and their credit."""
+    writer_id, credit = os.urandom(8).hex(), 0
+    appender, due_streams, final_jobs = LogAppender(store, writer_id), collections.defaultdict(list), []
     await appender.claim_log()
-    for index in range(batch_count + 1):
+    funded_ids = set()
+    while (sequence := appender.head.sequence) <= options.batches or due_streams or final_jobs:
         batch = Batch()
-        for check_id, (_, check) in appender.open_checks.entries.items():
-            resolution = Resolution(*check_id, Outcome.PASSED)
-            batch.closed_checks.append(ClosedCheck(resolution, check.job_revision))
-        for _ in range(request_count if index < batch_count else 0):
-            jobs = [create_job(random.choice(member_ids), block_index) for block_index in range(JOBS_PER_REQUEST)]
-            request_id = create_request_id(writer_id, index, time.time())
-            batch.requests.append(RequestRecord(request_id, TREASURY_ACCOUNT_ID, time.time(), jobs))
+        for job in final_jobs:
+            _, check = appender.open_checks.entries[get_job_check_id(job)]
+            batch.closed_checks.append(check.create_closed_check(Resolution(*get_job_check_id(job), Outcome.PASSED)))
+            if job.disposition is Disposition.SCREEN:
+                request_id = create_request_id(writer_id, sequence, time.time())
+                batch.requests.append(create_screen(request_id, job, random.choice(population.member_ids)))
+        streams, final_jobs, continued_streams = due_streams.pop(sequence, []), [], []
+        for _ in range(options.batch_requests if sequence <= options.batches else 0):
+            stream = population.create_stream(create_request_id(writer_id, sequence, time.time()), gateway_index)
+            streams.append((stream, stream.list_record_times_s(), 0))
+            if stream.record.account_id not in funded_ids:
+                funded_ids.add(stream.record.account_id)
+                batch.withdrawals[stream.record.account_id] = 10**8
+        for stream, (time_s, *later_times_s), prior_revision in streams:
+            batch.requests.append(record := stream.create_record(time_s, prior_revision))
+            if later_times_s:
+                continued_streams.append((stream, later_times_s))
+            else:
+                final_jobs += [job for job in record.jobs if job.disposition]
+        batch.check_counts.screen_count = 1  # An empty batch would get no sequence.
         await appender.append_batch(batch, {})
-    return appender.head.sequence
+        delay = BATCHES_PER_RECORD if sequence < options.batches else 1
+        for stream, times_s in continued_streams:
+            due_streams[sequence + delay].append((stream, times_s, appender.revision))
+        credit += sum(request.added_credit for request in batch.requests)
+    return appender.head.sequence, credit
 
 
 async def renew_leases(connection, latencies_s):
@@ -95,62 +104,65 @@ def start_process(resources, cpu_indexes, *arguments):
     return psutil.Process(process.pid)
 
 
-async def start_services(options, resources, operator, directory, port):
-    """Return the coordinator's process, and a connection to it for each lease holder."""
-    for role, settings in ((Role.COORDINATOR, {"listen_port": port}), (Role.REPLICA, {})):
-        operator.provision_node(directory / role, role, {**settings, "log_level": "error"})
-    start_process(resources, os.sched_getaffinity(0), "-m", "shardex", "replica", "--data-dir", directory / "replica")
-    arguments = "-m", "shardex", "coordinator", "--data-dir", directory / "coordinator"
-    coordinator = start_process(resources, options.coordinator_cpus, *arguments)
-    endpoint = resources.enter_context(
-        contextlib.closing(Endpoint(NodeDirectory(directory / "replica").load_credentials()))
-    )
-    connect = functools.partial(endpoint.connect, "127.0.0.1", port)
+async def start_coordinators(options, resources, operator, directory, ports):
+    """Return their processes, and a connection to the first one for each lease holder."""
+    processes = []
+    for port in ports:
+        operator.provision_node(directory / str(port), Role.COORDINATOR, {"listen_port": port, "log_level": "error"})
+        arguments = "-m", "shardex", "coordinator", "--data-dir", directory / str(port)
+        processes.append(start_process(resources, options.coordinator_cpus, *arguments))
+    credentials = NodeDirectory(directory / str(ports[-1])).load_credentials()
+    endpoint = resources.enter_context(contextlib.closing(Endpoint(credentials)))
+    connect = functools.partial(endpoint.connect, "127.0.0.1", ports[0])
     connection_count = round(options.lease_rate * RENEWAL_INTERVAL_S)
-    return coordinator, [await retry_until_available(connect) for _ in range(connection_count)]
+    return processes, [await retry_until_available(connect) for _ in range(connection_count)]
 
 
-async def measure_settlement(options, resources, store, operator, directory, port):
-    member_ids = [os.urandom(32).hex() for _ in range(options.members)]
-    await write_checkpoint(store, member_ids)
-    coordinator, connections = await start_services(options, resources, operator, directory, port)
-    await asyncio.sleep(3)
-    processes = [coordinator, *coordinator.children()]
-    for process in processes:
+async def measure_settlement(options, resources, store, operator, directory, ports):
+    population = Population(options.members, options.accounts, options.gateways)
+    await require_current_format(store)
+    await population.write_checkpoint(store)
+    coordinators, connections = await start_coordinators(options, resources, operator, directory, ports)
+    await asyncio.sleep(10)
+    settlers = [coordinator.children()[0] for coordinator in coordinators]
+    for process in settlers:
         process.suspend()
         resources.callback(process.resume)
-    fills = (fill_log(store, member_ids, options.batches, options.batch_requests) for _ in range(options.gateways))
-    batch_count = sum(await asyncio.gather(*fills))
-    receipt_count = options.gateways * options.batches * options.batch_requests * JOBS_PER_REQUEST
+    fills = (fill_log(store, population, index, options) for index in range(options.gateways))
+    batch_count, credit = map(sum, zip(*await asyncio.gather(*fills), strict=True))
+    request_count = options.gateways * options.batches * options.batch_requests
     for cpu_index in options.coordinator_cpus * options.competitors:
         start_process(resources, [cpu_index], "-c", "while True: pass")
-    for process in processes:
+    for process in settlers:
         process.resume()
-    latencies_s, started_at_s, started_cpu_s = [], time.monotonic(), get_cpu_s(processes)
+    latencies_s, started_at_s, started_cpu_s = [], time.monotonic(), [get_cpu_s([each]) for each in settlers]
     renewals = [asyncio.create_task(renew_leases(connection, latencies_s)) for connection in connections]
     for name, key, value_type in (
         ("settled", layout.SUMMARY_KEY, layout.Summary),
         ("settled and archived", layout.ARCHIVE_KEY, layout.ArchiveState),
     ):
         await wait_for_cursor(store, key, value_type, batch_count)
-        print(f"{name}: {receipt_count / (time.monotonic() - started_at_s):,.0f} receipts/s")
+        print(f"{name}: {request_count / (time.monotonic() - started_at_s):,.0f} requests/s")
     assert all(renewal.cancel() for renewal in renewals), "a lease renewal failed"
     percentiles_ms = [1000 * each for each in statistics.quantiles(latencies_s, n=100)]
     print(f"lease renewal: p50 {percentiles_ms[49]:.0f} ms, p99 {percentiles_ms[98]:.0f} ms")
-    cpu_us = 1e6 * (get_cpu_s(processes) - started_cpu_s) / receipt_count
-    rss_sizes_mib = [process.memory_info().rss >> 20 for process in processes]
-    print(f"coordinator, with leases: {cpu_us:.1f} CPU us per receipt; RSS MiB by process {rss_sizes_mib}")
+    for process, cpu_s in zip(settlers, started_cpu_s, strict=True):
+        cpu_us = 1e6 * (get_cpu_s([process]) - cpu_s) / request_count
+        print(f"settler process: {cpu_us:.0f} CPU us per request, RSS {process.memory_info().rss >> 20} MiB")
     state = decode_state(await store.read(*CHECKPOINT_SELECTORS))
-    earned_credit = sum(state.members[each].pending_credit + state.accounts[each].settled_credit for each in member_ids)
-    assert earned_credit == receipt_count * JOB_CREDIT
+    assert credit == sum(
+        member.pending_credit + state.accounts[key].settled_credit for key, member in state.members.items()
+    )
 
 
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--members", type=int, default=6000)
-    parser.add_argument("--gateways", type=int, default=32)
-    parser.add_argument("--batches", type=int, default=300, help="per gateway")
-    parser.add_argument("--batch-requests", type=int, default=12)
+    parser.add_argument("--accounts", type=int, default=500, help="with Zipf popularity")
+    parser.add_argument("--coordinators", type=int, default=2, help="at least 2, to hold the archive")
+    parser.add_argument("--gateways", type=int, default=128)
+    parser.add_argument("--batches", type=int, default=100, help="per gateway")
+    parser.add_argument("--batch-requests", type=int, default=12, help="new ones")
     parser.add_argument("--lease-rate", type=float, default=500, help="renewals per second")
     parser.add_argument("--coordinator-cpus", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)))
     parser.add_argument("--competitors", type=int, default=0, help="busy loops on each of the coordinator's CPUs")
@@ -160,11 +172,11 @@ async def main():
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         etcd = resources.enter_context(EtcdCluster(directory))
         await etcd.wait_until_serving()
-        (port,), url = find_free_ports(1), "etcd://" + ",".join(address.client_address for address in etcd.addresses)
-        operator = Operator.create(directory / "operator", [f"127.0.0.1:{port}"], url)
+        ports, url = find_free_ports(options.coordinators), etcd.cluster.url
+        operator = Operator.create(directory / "operator", [f"127.0.0.1:{port}" for port in ports], url)
         (operator.path / CREDENTIALS_FILE_NAME).write_bytes(msgspec.json.encode(etcd.cluster.credentials))
         store = etcd.open_store(timeout_s=60)
-        await measure_settlement(options, resources, store, operator, directory, port)
+        await measure_settlement(options, resources, store, operator, directory, ports)
         await store.close()
 
 

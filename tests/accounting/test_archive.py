@@ -90,20 +90,28 @@ async def test_repair_during_a_round_does_not_pause_the_archiver(cooperative):
 
 
 @simulate
-async def test_other_coordinator_archives_only_when_the_leader_falls_behind(cooperative):
-    is_due = archiver.Archiver.is_due
+async def test_one_other_coordinator_archives_for_a_busy_leader_until_it_stops(cooperative):
+    request_ids = await archive_requests(cooperative, 1)
+    leader, gateway = cooperative.nodes
+    followers = {name: cooperative.start_coordinator(name) for name in ("first", "second")}
 
-    def is_due_unless_leader(instance, is_leader, backlog_batch_count):
-        return not is_leader and is_due(instance, is_leader, backlog_batch_count)
+    async def list_archiver_ids(duration_s):
+        archiver_ids = []
+        for _ in range(duration_s):
+            request_ids.append(await gateway.commit_request([create_job("member"), create_job("other")]))
+            await asyncio.sleep(1)
+            snapshot = await cooperative.store.read(Selector(layout.ARCHIVE_KEY))
+            archiver_ids.append(layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState).archiver_id)
+        assert cooperative.memory.count_keys(layout.BATCH_PREFIX) <= 8
+        return archiver_ids
 
-    with mock.patch.object(archiver.Archiver, "is_due", is_due_unless_leader):
-        request_ids = await archive_requests(cooperative)
-        cooperative.start_coordinator("follower")
-        await asyncio.sleep(11)
-        assert cooperative.memory.count_keys(layout.BATCH_PREFIX) >= len(request_ids)
-        with mock.patch.object(archiver, "MAX_BACKLOG_BATCH_COUNT", 2):
-            await asyncio.sleep(11)
-        assert cooperative.memory.count_keys(layout.BATCH_PREFIX) <= 2
+    assert set(await list_archiver_ids(20)) == {"coordinator"}
+    with mock.patch.object(archiver, "MAX_BACKLOG_BATCH_COUNT", 0):
+        for _ in range(2):
+            (archiver_id,) = set((await list_archiver_ids(60))[-20:])
+            assert [each.settlement._is_archiver for each in (leader, followers[archiver_id])] == [False, True]
+            followers.pop(archiver_id).task.cancel()
+        assert (await list_archiver_ids(40))[-1] == "coordinator"
     await assert_requests_pending(cooperative, request_ids)
 
 

@@ -24,9 +24,8 @@ from shardex.store.interface import ROLLBACK_KEY, Selector, Store
 SEGMENT_SIZE_BYTES = 8 << 20
 SEGMENT_BATCH_COUNT = 1000
 CONCURRENT_SEGMENT_COUNT = 4  # One at a time, the archiver falls behind at 3,000 requests/s; see journal/scale.md.
-# The settlement leader archives. Beyond this backlog it is too busy, and the other coordinators do too.
-MAX_BACKLOG_BATCH_COUNT = 8000
-CONFLICT_BACKOFF_S = 60.0  # After a conflict with another archiver, which then does the work.
+MAX_BACKLOG_BATCH_COUNT = 2000  # Of a busy co-op, whose open checks alone keep 25 s of its logs in the store.
+TAKEOVER_TIMEOUT_S = 20.0
 PAGE_SEGMENT_COUNT = 256
 PAGE_DURATION_S = 3600.0
 MAX_DELETE_COUNT = 1000
@@ -35,16 +34,29 @@ MAX_DELETE_COUNT = 1000
 class Archiver:
     """Every change to the catalog is conditional on a revision, so two archivers only waste work."""
 
-    def __init__(self, store: Store, archive: ArchiveClient, retention_s: float) -> None:
+    def __init__(self, store: Store, archive: ArchiveClient, node_id: str, retention_s: float) -> None:
         self._store = store
         self._archive = archive
+        self._node_id = node_id
         self._retention_s = retention_s
-        self._backoff_until_s = 0.0
+        self._archived_count = -1  # Of batches.
+        self._progressed_at_s = 0.0
 
-    def is_due(self, is_leader: bool, backlog_batch_count: int) -> bool:
-        """Return whether to archive: this coordinator leads, or the leader has fallen behind."""
-        is_needed = is_leader or backlog_batch_count > MAX_BACKLOG_BATCH_COUNT
-        return is_needed and get_monotonic_s() >= self._backoff_until_s
+    async def should_archive(self) -> bool:
+        """Return whether this coordinator should archive.
+
+        The settlement leader does, until the co-op is busy. Then another coordinator takes the work from it, so that
+        settlement has a core to itself. Any coordinator takes over from one that has stopped.
+        """
+        snapshot = await self._store.read(Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY))
+        summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
+        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        if (archived_count := sum(state.sequences.values())) != self._archived_count:
+            self._archived_count, self._progressed_at_s = archived_count, get_monotonic_s()
+        if sum(summary.sequences.values()) - archived_count <= MAX_BACKLOG_BATCH_COUNT:
+            return summary.settler_id == self._node_id
+        has_stopped = get_monotonic_s() >= self._progressed_at_s + TAKEOVER_TIMEOUT_S
+        return has_stopped or state.archiver_id in (self._node_id, summary.settler_id, "")
 
     async def seal_segments(self) -> bool:
         """Archive the oldest batches that are applied and hold no open check. Return whether more may remain."""
@@ -73,8 +85,6 @@ class Archiver:
         now_s = max([time.time(), *times_s])
         for segment, batches in zip(segments, groups, strict=True):
             if not await self._commit_segment(segment, batches, now_s, layout.get_revision(snapshot, ROLLBACK_KEY)):
-                if len(groups) > 1:  # Repeating a small round costs little.
-                    self._backoff_until_s = get_monotonic_s() + CONFLICT_BACKOFF_S
                 return False
         return is_full and bool(groups)
 
@@ -152,6 +162,7 @@ class Archiver:
                 page = replace(last_page, span=span, updated_at_s=updated_at_s)
                 segments = [*last_segments, segment]
         state.pages.append(page)
+        state.archiver_id = self._node_id
         state.sequences.update((stored.writer_id, stored.sequence) for stored in batches)
         puts = {layout.ARCHIVE_KEY: encode_value(state), layout.get_page_key(page): encode_value(segments)}
         deletes = [layout.get_batch_key(stored.writer_id, stored.sequence) for stored in batches]

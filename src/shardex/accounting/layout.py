@@ -120,6 +120,7 @@ class ArchiveState(Struct, array_like=True):
     sequences: dict[str, int] = {}  # The last batch archived from each writer.
     pages: list[CatalogPage] = []  # Oldest first.
     expired_revision: int = 0  # History up to this revision is deleted.
+    archiver_id: str = ""  # The coordinator that sealed the last segment.
 
 
 def get_batch_key(writer_id: str, sequence: int) -> str:

@@ -13,6 +13,7 @@ from shardex.accounting.archiver import Archiver
 from shardex.accounting.closed_accounts import AccountSweeper
 from shardex.accounting.history import History
 from shardex.accounting.migration import migrate_ledger
+from shardex.accounting.payer_index import PayerIndex
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.repair import Repairer
 from shardex.accounting.settler import Settler
@@ -54,7 +55,7 @@ class SettlementMetrics(Struct, frozen=True):
 
 
 class Settlement:
-    """Settles, archives and repairs whenever this coordinator is the leader."""
+    """Settles and repairs whenever this coordinator is the leader, and archives when `Archiver.should_archive`."""
 
     def __init__(
         self,
@@ -68,7 +69,9 @@ class Settlement:
         self._migrate_ledger = functools.partial(migrate_ledger, store, History(store, archive))
         self._settler = Settler(store, convictions, suspensions, node_id)
         self._sweeper = AccountSweeper(store, self._settler)
-        self._archiver = Archiver(store, archive, retention_s)
+        self._archiver = Archiver(store, archive, node_id, retention_s)
+        self._payer_index = PayerIndex(store)
+        self._is_archiver = False
         self._repairer = Repairer(store, archive)
 
     async def run(self) -> None:
@@ -76,7 +79,7 @@ class Settlement:
         await run_together(
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
-            run_periodically(self._settler.compact_payer_index, COMPACTION_INTERVAL_S),
+            run_periodically(self._compact_payer_index, COMPACTION_INTERVAL_S),
             run_periodically(self._sweeper.sweep_accounts, SWEEP_INTERVAL_S),
             run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
             run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),
@@ -98,10 +101,15 @@ class Settlement:
         )
 
     async def _seal_segments(self) -> None:
-        if self._archiver.is_due(self._settler.is_leader, self._settler.unarchived_batch_count):
+        while True:
+            self._is_archiver = await self._archiver.should_archive()
             # Queries wait for settlement and not for the archive, so settlement goes first.
-            while not self._settler.is_catching_up and await self._archiver.seal_segments():
-                pass
+            if not self._is_archiver or self._settler.is_catching_up or not await self._archiver.seal_segments():
+                return
+
+    async def _compact_payer_index(self) -> None:
+        if self._is_archiver:
+            await self._payer_index.compact_next_partition()
 
     async def _expire_segments(self) -> None:
         if self._settler.is_leader:

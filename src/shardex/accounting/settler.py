@@ -135,15 +135,11 @@ class Settler:
         heads = [head for head in decode_heads(snapshot).values() if head.has_duties]
         checked_until_s = min([applied_until_s, *(head.written_at_s for head in heads)])
         hashes = {each for head in heads for each in head.provisional_member_hashes}
-        unchecked_ids = {each for each in state.members if layout.hash_account_id(each) in hashes}
+        unchecked_ids = {each for each in (state.members if hashes else ()) if layout.hash_account_id(each) in hashes}
         aged_until_s = now_s if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
         state.settle_members(aged_until_s, self._suspended_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
         await self._write_checkpoint(state, transaction, layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int))
         return has_backlog
-
-    async def compact_payer_index(self) -> None:
-        if self.is_leader:
-            await self._payer_index.compact_next_partition()
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""

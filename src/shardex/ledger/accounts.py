@@ -99,32 +99,36 @@ class Member(Struct, array_like=True):
 
     @property
     def pending_credit(self) -> int:
-        held_jobs = self.held_jobs.values() if self.voided_revision is None else ()
-        return sum(batch.credit for batch in self.settlement_batches) + sum(job.credit for job in held_jobs)
+        return sum(batch.credit for batch in self.settlement_batches) + self._sum_held_credit()
 
     @property
     def stake_credit(self) -> int:
         """A job of a running request is no stake, because it may be skipped and not have had its draw."""
-        return max(0, self.pending_credit - sum(batch.interim_credit for batch in self.settlement_batches))
+        credit = self._sum_held_credit() if self.held_jobs else 0
+        for batch in self.settlement_batches:
+            credit += batch.credit - batch.interim_credit
+        return max(0, credit)
 
     def get_open_settlement_batch(self, revision: int, ended_at_s: int, max_job_count: int) -> SettlementBatch:
         """Return the batch for a new job. A revision never spans two, so it identifies a job's batch."""
         if self.settlement_batches:
             batch = self.settlement_batches[-1]
-            is_same_period = (
-                ended_at_s // SETTLEMENT_BATCH_DURATION_S <= batch.last_ended_at_s // SETTLEMENT_BATCH_DURATION_S
-            )
-            if (batch.job_count < max_job_count and is_same_period) or batch.last_revision == revision:
+            period_s = SETTLEMENT_BATCH_DURATION_S
+            if (
+                batch.job_count < max_job_count and ended_at_s // period_s <= batch.last_ended_at_s // period_s
+            ) or batch.last_revision == revision:
                 batch.last_revision = revision
-                batch.last_ended_at_s = max(batch.last_ended_at_s, ended_at_s)
+                if ended_at_s > batch.last_ended_at_s:
+                    batch.last_ended_at_s = ended_at_s
                 return batch
         self.settlement_batches.append(SettlementBatch(revision, ended_at_s))
         return self.settlement_batches[-1]
 
     def find_settlement_batch(self, revision: int) -> SettlementBatch:
-        return self.settlement_batches[
-            bisect.bisect_left(self.settlement_batches, revision, key=attrgetter("last_revision"))
-        ]
+        batches = self.settlement_batches
+        if len(batches) > 1 and batches[-2].last_revision < revision <= batches[-1].last_revision:  # The usual case.
+            return batches[-1]
+        return batches[bisect.bisect_left(batches, revision, key=attrgetter("last_revision"))]
 
     def merge_interim_batches(self) -> None:
         """Merge every batch from the first that has a running job into the last, so that they settle together."""
@@ -172,6 +176,9 @@ class Member(Struct, array_like=True):
                 self.held_jobs[ticket_id] = replace(job, credit=held_credit + added_credit)
                 credit -= added_credit
         return credit + sum(self.held_jobs.pop(ticket_id).credit for ticket_id in self.held_jobs.keys() - jobs.keys())
+
+    def _sum_held_credit(self) -> int:
+        return sum(job.credit for job in self.held_jobs.values()) if self.voided_revision is None else 0
 
     def _count_mature_batches(self, now_s: float) -> int:
         later_job_count = 0  # Jobs after the current batch and before the first open check.

@@ -24,7 +24,7 @@ class Disposition(enum.IntEnum):
 
     @property
     def is_paid(self) -> bool:
-        return self <= Disposition.ESCALATION
+        return self is not Disposition.UNPAID
 
 
 class Outcome(enum.IntEnum):

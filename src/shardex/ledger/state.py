@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Container, Iterable, Iterator, Mapping
 
-from shardex.ledger.accounts import Account, DisputedJob, Member, SettlementBatch
+from shardex.ledger.accounts import Account, DisputedJob, Member
 from shardex.ledger.adopted_tickets import AdoptedTickets
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
@@ -159,40 +159,14 @@ class LedgerState:
                 yield member_id, credit
 
     def _apply_request(self, request: RequestRecord, writer_id: str, max_job_count: int) -> None:
-        ended_at_s = math.ceil(max(request.ended_at_s, self.min_ended_at_s))
-        requester = self.accounts[request.account_id]
+        requester, jobs = self.accounts[request.account_id], request.jobs
         previously_spent_credit = requester.spent_credit
-        for job_index, job in enumerate(request.jobs):
-            member_id = job.signed_receipt.receipt.member_id
-            member = self.members[member_id]
-            is_first_record = job.prior_credit is None
-            member.job_count += is_first_record and not request.is_screen
-            disposition, credit = job.disposition, job.added_credit
-            if disposition and not disposition.is_paid:
-                continue
-            payer_id = request.get_payer_id(job_index) if request.subsidized_job_count else request.account_id
-            payer = self.accounts[payer_id]
-            payer.spent_credit += credit
-            if member.voided_revision is not None:
-                member.voided_credit += credit
-                payer.refunded_credit += credit
-                continue
-            batch = member.get_open_settlement_batch(self.revision, ended_at_s, max_job_count)
-            batch.credit += credit
-            self.record_payment(member_id, self.revision, payer_id, credit)
-            is_moved = not is_first_record and member.can_change_credit(request.prior_revision)
-            is_prior_unknown = not (is_first_record or request.prior_revision)
-            if is_moved:
-                self._move_prior_credit(request, job, batch)
-            elif is_prior_unknown:  # After a rollback, any batch with a running job may have the earlier credit.
-                member.merge_interim_batches()
-            if request.is_interim:
-                batch.interim_job_count += 1
-                batch.interim_credit += credit if is_prior_unknown else job.credit
-            elif not request.is_screen:  # Only a job with its final draw lets earlier ones settle.
-                batch.job_count += is_first_record or is_moved
-            if disposition and job.has_new_draw and not job.is_running:
-                batch.open_check_count += 1
+        if request.subsidized_job_count:
+            jobs, subsidized_jobs = jobs[: -request.subsidized_job_count], jobs[-request.subsidized_job_count :]
+            self._apply_jobs(request, jobs, request.account_id, max_job_count)
+            self._apply_jobs(request, subsidized_jobs, TREASURY_ACCOUNT_ID, max_job_count)
+        else:
+            self._apply_jobs(request, jobs, request.account_id, max_job_count)
         if request.fee:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
@@ -202,29 +176,75 @@ class LedgerState:
         if request.is_provisional:
             self.provisional_charges[writer_id][request.request_id] = create_provisional_charge(request, self.revision)
 
-    def _move_prior_credit(self, request: RequestRecord, job: JobRecord, batch: SettlementBatch) -> None:
-        """Keep all the credit of `job` in `batch`, so that it settles or is voided as a whole."""
-        member_id, prior_credit = job.signed_receipt.receipt.member_id, job.prior_credit or 0
-        prior_batch = self.members[member_id].find_settlement_batch(request.prior_revision)
+    def _apply_jobs(self, request: RequestRecord, jobs: list[JobRecord], payer_id: str, max_job_count: int) -> None:
+        """This loop is most of the settler's time, so it avoids calls and repeated lookups."""
+        members, payments, revision, prior_revision = self.members, self.payments, self.revision, request.prior_revision
+        is_interim, is_counted = request.is_interim, not request.is_screen
+        ended_at_s = math.ceil(max(request.ended_at_s, self.min_ended_at_s))
+        payer_number = self._get_payer_number(payer_id) if self._is_recording_payments else None
+        payer, spent_credit = self.accounts[payer_id], 0
+        for job in jobs:
+            member_id, prior_credit, disposition = (
+                job.signed_receipt.receipt.member_id,
+                job.prior_credit,
+                job.disposition,
+            )
+            member = members[member_id]
+            if prior_credit is None:
+                member.job_count += is_counted
+            if disposition and not disposition.is_paid:
+                continue
+            credit = job.credit - (prior_credit or 0)
+            spent_credit += credit
+            if member.voided_revision is not None:
+                member.voided_credit += credit
+                payer.refunded_credit += credit
+                continue
+            batch = member.get_open_settlement_batch(revision, ended_at_s, max_job_count)
+            batch.credit += credit
+            if credit and payer_number is not None:
+                payments[member_id] += revision, payer_number, credit
+            is_whole = prior_credit is None  # `batch` has all the job's credit, and has not counted the job.
+            if not is_whole and prior_revision > member.settled_revision:
+                self._move_prior_credit(request, job, member)
+                is_whole = True
+            elif not (is_whole or prior_revision):  # After a rollback, any batch with a running job may have it.
+                member.merge_interim_batches()
+            if is_interim:
+                batch.interim_job_count += 1
+                batch.interim_credit += job.credit if is_whole or prior_revision else credit
+            elif is_counted and is_whole:  # Only a job with its final draw lets earlier ones settle.
+                batch.job_count += 1
+            if disposition and job.has_new_draw and not job.is_running:
+                batch.open_check_count += 1
+        payer.spent_credit += spent_credit
+
+    def _move_prior_credit(self, request: RequestRecord, job: JobRecord, member: Member) -> None:
+        """Keep all the credit of `job` in the member's last batch, so that it settles or is voided as a whole."""
+        prior_credit, batch = job.prior_credit or 0, member.settlement_batches[-1]
+        prior_batch = member.find_settlement_batch(request.prior_revision)
         prior_batch.interim_job_count -= 1
         prior_batch.interim_credit -= prior_credit
         if prior_batch is batch:
             return
         prior_batch.credit -= prior_credit
         batch.credit += prior_credit
+        member_id = job.signed_receipt.receipt.member_id
         payments = (request.account_id, prior_credit - job.prior_subsidy), (TREASURY_ACCOUNT_ID, job.prior_subsidy)
         for payer_id, credit in payments:
             self.record_payment(member_id, request.prior_revision, payer_id, -credit)
             self.record_payment(member_id, self.revision, payer_id, credit)
 
     def record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
-        if not (credit and self._is_recording_payments):
-            return
+        if credit and self._is_recording_payments:
+            self.payments[member_id] += job_revision, self._get_payer_number(payer_id), credit
+
+    def _get_payer_number(self, payer_id: str) -> int:
         payer = self.accounts[payer_id]
         if payer.payer_number is None:
             payer.payer_number = len(self.payer_ids)
             self.payer_ids.append(payer_id)
-        self.payments[member_id].extend((job_revision, payer.payer_number, credit))
+        return payer.payer_number
 
     def _close_check(self, closed: ClosedCheck) -> None:
         member = self.members[closed.resolution.member_id]

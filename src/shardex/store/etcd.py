@@ -231,11 +231,16 @@ class EtcdStore:
     ) -> Snapshot | None:
         """`answers` are two nodes' indexes and snapshots. Return the later snapshot if the other node confirms it."""
         (index, earlier), (later_index, later) = sorted(answers, key=lambda answer: answer[1].revision)
-        is_same_revision = earlier.revision == later.revision
-        result = earlier if is_same_revision else await self._read_node(index, selectors, later.revision, timeout_s)
+        result: Snapshot | str = earlier
+        expected_entries = later.entries
+        if earlier.revision != later.revision:
+            if earlier.entries == later.entries:  # The values agree, so it only confirms that no key has changed since.
+                selectors = [selector._replace(keys_only=True) for selector in selectors]
+                expected_entries = {key: Entry(b"", entry.revision) for key, entry in later.entries.items()}
+            result = await self._read_node(index, selectors, later.revision, timeout_s)
         if isinstance(result, str):
             return None
-        if result.entries != later.entries:
+        if result.entries != expected_entries:
             addresses = self._addresses[index], self._addresses[later_index]
             logger.warning("store nodes %s and %s disagree on a read at revision=%d", *addresses, later.revision)
             return None
