@@ -1,12 +1,15 @@
-# A dispute from a suspension of ledger version 2 refunds the treasury
+# A dispute from a suspension of ledger version 2 refunded the treasury
 
-**Open. Found by** a model-run test of the operator's tools. A member was suspended under e11171c, and became disputed after the upgrade. Once its other
+**Found by** a model-run test of the operator's tools. A member was suspended under e11171c, and became disputed after the upgrade. Once its other
 credit had settled, a conviction refunded the disputed job to the treasury instead of its requester.
 
 **Cause.** A carried check of ledger version 2 has no payer, record revision or request ID, so they default to the treasury and 0. The dispute copies them.
 It affects one job per suspension that is open at the upgrade, and no credit is created or destroyed.
 
-**Designs that were examined, and not built.**
+**Fix.** The settler searches the member's history for the job, once and in the background (`accounting/dispute_payers.py`). Until it has the payer, none of that
+member's credit settles, so a conviction meanwhile refunds through the payer index. The readmission does not wait. A job that an earlier release already holds gets its payer too.
+
+**Rejected.**
 
 Design | Why not
 ---|---
@@ -14,6 +17,4 @@ The check's owner finds the record in the member's history. | The check names no
 The migration adds the payer. | The check is in a gateway's log, and batches keep their version. It would need a new table, and the same search.
 The settler takes the payer from the payer index. | The index has totals per settlement batch, and no tickets.
 
-**Workaround.** End suspensions before the upgrade, or grant the requester the job's credit after the conviction.
-
-**Test.** `test_dispute_from_a_suspension_of_ledger_version_2_refunds_the_requester` in `tests/gateway/test_disputes.py` is an expected failure.
+**Test.** `test_dispute_from_a_suspension_of_ledger_version_2_refunds_the_requester` in `tests/gateway/test_disputes.py`.

@@ -4,8 +4,6 @@ import asyncio
 import time
 from unittest import mock
 
-import pytest
-
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.audit.verdict import Verdict
@@ -264,11 +262,6 @@ async def test_dispute_that_returns_to_the_fenced_gateway_follows_its_undrawn_re
     await assert_held_until_conviction(harness, record.jobs[1].credit)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="upgraded-dispute-refunds-treasury: a carried check of ledger version 2 does not name its job's payer",
-)
 @simulate
 async def test_dispute_from_a_suspension_of_ledger_version_2_refunds_the_requester(harness, gateway):
     def create_version_2_remainder(check):

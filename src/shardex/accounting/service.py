@@ -11,6 +11,7 @@ from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
 from shardex.accounting.archiver import Archiver
 from shardex.accounting.closed_accounts import AccountSweeper
+from shardex.accounting.dispute_payers import DisputePayers
 from shardex.accounting.history import History
 from shardex.accounting.migration import migrate_ledger
 from shardex.accounting.payer_index import PayerIndex
@@ -67,7 +68,8 @@ class Settlement:
         retention_s: float,
     ) -> None:
         self._migrate_ledger = functools.partial(migrate_ledger, store, History(store, archive))
-        self._settler = Settler(store, convictions, suspensions, node_id)
+        self._dispute_payers = DisputePayers(History(store, archive))
+        self._settler = Settler(store, convictions, suspensions, self._dispute_payers, node_id)
         self._sweeper = AccountSweeper(store, self._settler)
         self._archiver = Archiver(store, archive, node_id, retention_s)
         self._payer_index = PayerIndex(store)
@@ -80,6 +82,7 @@ class Settlement:
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
             run_periodically(self._compact_payer_index, COMPACTION_INTERVAL_S),
+            run_periodically(self._dispute_payers.find_payers, ARCHIVE_INTERVAL_S),
             run_periodically(self._sweeper.sweep_accounts, SWEEP_INTERVAL_S),
             run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
             run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),

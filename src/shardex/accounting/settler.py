@@ -9,6 +9,7 @@ from typing import Any
 
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, CheckpointEncoder, decode_state, encode_subsidized_ids
+from shardex.accounting.dispute_payers import DisputePayers
 from shardex.accounting.idle_accounts import IdleAccountRecaller
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
@@ -44,7 +45,14 @@ class Settler:
     Leadership only avoids duplicate work. Safety comes from the condition on the summary's revision.
     """
 
-    def __init__(self, store: Store, convictions: Table[Any], suspensions: Table[Any], settler_id: str) -> None:
+    def __init__(
+        self,
+        store: Store,
+        convictions: Table[Any],
+        suspensions: Table[Any],
+        dispute_payers: DisputePayers,
+        settler_id: str,
+    ) -> None:
         self.is_leader = False
         self.is_catching_up = False  # The latest round ended at its size limit.
         self.unsettled_batch_count = 0
@@ -56,6 +64,7 @@ class Settler:
         self._convictions = convictions
         self._suspensions = suspensions
         self._disputes = create_dispute_table(store)
+        self._dispute_payers = dispute_payers
         self._settler_id = settler_id
         self._state: LedgerState | None = None  # Equal to the checkpoint at `_summary_revision`.
         self._encoder = CheckpointEncoder(Snapshot(0, {}))  # Valid while `_state` is.
@@ -123,6 +132,7 @@ class Settler:
         self._suspended_member_ids = set(self._suspensions.rows)
         await self._disputes.refresh()
         disputed_jobs = {member_id: row.get_jobs_by_ticket() for member_id, row in self._disputes.rows.items()}
+        held_member_ids = self._suspended_member_ids | self._dispute_payers.complete_jobs(disputed_jobs)
         await self._convictions.refresh()
         self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.
         state.convict_members(self._convictions.rows)
@@ -137,7 +147,7 @@ class Settler:
         hashes = {each for head in heads for each in head.provisional_member_hashes}
         unchecked_ids = {each for each in (state.members if hashes else ()) if layout.hash_account_id(each) in hashes}
         aged_until_s = now_s if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
-        state.settle_members(aged_until_s, self._suspended_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
+        state.settle_members(aged_until_s, held_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
         await self._write_checkpoint(state, transaction, layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int))
         return has_backlog
 
