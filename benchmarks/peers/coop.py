@@ -25,7 +25,6 @@ from shardex.model.reference import ReferenceModel
 from shardex.testing.load_connections import ConnectionPool
 
 LOAD_CONCURRENCIES = (48, 256)  # The better rate is reported.
-GATEWAY_COUNT = 3  # Fewer gateways use less of the audit lag bound; see journal/peer-comparison.md.
 RETRY_DELAY_S = 0.1
 # The other systems neither draft tokens nor refuse slow requests.
 NODE_SETTINGS = {"drafting": "off", "first_token_deadline_s": 60, "token_interval_s": 5}
@@ -122,7 +121,6 @@ async def measure_coop(
             Path(directory),
             (str(model_directory),),
             member_count=member_count,
-            gateway_count=GATEWAY_COUNT if should_measure_requests else 1,
             node_settings=NODE_SETTINGS | settings,
             quantization=quantization,
         )

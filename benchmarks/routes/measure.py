@@ -2,7 +2,7 @@
 
     unshare --net python -m benchmarks.routes.measure [--extra-kind faker|evader]
 
-Each site has a gateway, and a fast and a slow holder of each of 4 blocks. `--extra-kind` adds a coalition at site 0,
+Each site has a fast and a slow holder of each of 4 blocks. Site 0 has the gateway, and with `--extra-kind` a coalition
 with one member in each block.
 """
 
@@ -101,7 +101,7 @@ async def compare_routing(
     cluster: LocalCluster, holders: dict[str, Holder], untimed_path: Path, arguments: argparse.Namespace
 ) -> None:
     async def run_phase() -> list[Stream]:
-        sites = [*range(SITE_COUNT)] * arguments.client_count
+        sites = [0] * SITE_COUNT * arguments.client_count
         runs = await asyncio.gather(*(run_streams(cluster, site, arguments.stream_count) for site in sites))
         return list(itertools.chain(*runs))
 
@@ -133,7 +133,6 @@ async def measure_coop(arguments: argparse.Namespace, directory: Path, links: Li
         directory / "co-op",
         (str(directory / "model"),),
         member_count=BLOCK_COUNT * len(block_holders),
-        gateway_count=SITE_COUNT,
         behaviors=((BLOCK_COUNT * len(block_holders), "benchmarks.routes.behavior:UnequalMember"),),
         node_settings=settings | {"first_token_deadline_s": 60, "token_interval_s": 5},
     )

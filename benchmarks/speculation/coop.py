@@ -2,8 +2,6 @@
 
 import argparse
 import asyncio
-import contextlib
-import itertools
 import statistics
 import tempfile
 import time
@@ -17,7 +15,7 @@ from shardex.cluster.local import LocalCluster, LocalClusterOptions, start_local
 from shardex.node.config import update_config
 from shardex.trust.identity import Role
 
-DRAFTING_MODES = ("off", "lookup", "all")  # One gateway each.
+DRAFTING_MODES = ("off", "lookup", "all")
 
 
 async def run_case(client: ApiClient, model_name: str, case: Case, token_count: int) -> tuple[Result, list[int]]:
@@ -40,11 +38,19 @@ async def measure_streams(client: ApiClient, model_name: str, stream_count: int)
     return sum(len(token_ids) for _, token_ids in answers) / (time.perf_counter() - started_at_s)
 
 
-async def configure_nodes(cluster: LocalCluster, core_count: int) -> None:
-    for gateway, mode in zip(cluster.list_nodes(Role.GATEWAY), DRAFTING_MODES, strict=True):
-        if mode != "all":
-            update_config(Path(gateway.data_dir), Role.GATEWAY, {"drafting": mode})
-            await cluster.restart_node(gateway)
+async def time_long_prompt(client: ApiClient, model_name: str) -> None:
+    started_at_s, body = time.perf_counter(), {"model": model_name, "prompt": workload.create_long_prompt()}
+    async for event in client.stream_events("/v1/completions", body | {"max_tokens": 1}):
+        if event["choices"]:
+            print(f"first token of a long prompt: {time.perf_counter() - started_at_s:.1f} s")
+            break
+
+
+async def restart_gateway(cluster: LocalCluster, mode: str, core_count: int) -> None:
+    """The members have one scheduler, so the modes cannot run side by side."""
+    (gateway,) = cluster.list_nodes(Role.GATEWAY)
+    update_config(Path(gateway.data_dir), Role.GATEWAY, {"drafting": mode})
+    await cluster.restart_node(gateway)
     await cluster.wait_until_ready()
     members = cluster.list_nodes(Role.MEMBER)
     for node in cluster.description.nodes:
@@ -55,42 +61,36 @@ async def configure_nodes(cluster: LocalCluster, core_count: int) -> None:
 async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, links: Links) -> None:
     description, cases = cluster.description, workload.list_cases(arguments.prompt_index)
     name = description.models[0].name
-    async with contextlib.AsyncExitStack() as stack:
-        clients = {
-            mode: await stack.enter_async_context(ApiClient([url], description.api_key))
-            for mode, url in zip(DRAFTING_MODES, description.api_urls, strict=True)
-        }
-        # Members link, each gateway times them, and the draft model loads. The plain answers come from one batch.
-        for client in [*clients.values()] * 2:
-            await run_case(client, name, cases[0], 20)
-        answers = await asyncio.gather(*(run_case(clients["off"], name, each, arguments.token_count) for each in cases))
-        while (await clients["off"].get_json("/v1/audits"))["oldest_unresolved_s"]:
-            await asyncio.sleep(0.2)
-        links.set_conditions(arguments.round_trip_ms, arguments.mbit_per_s)
-        results: dict[str, list[Result]] = {mode: [] for mode in arguments.modes}
-        differing_counts = dict.fromkeys(arguments.modes, 0)
-        for case, (_, expected_ids) in zip(cases, answers, strict=True):
-            for mode in arguments.modes:
-                token_count = arguments.plain_token_count if mode == "off" else arguments.token_count
-                result, token_ids = await run_case(clients[mode], name, case, token_count)
+    results: dict[str, list[Result]] = {mode: [] for mode in arguments.modes}
+    differing_counts, answers = dict.fromkeys(arguments.modes, 0), []
+    async with ApiClient(description.api_urls, description.api_key) as client:
+        for mode in DRAFTING_MODES:
+            await restart_gateway(cluster, mode, arguments.core_count)
+            for _ in range(2):  # Members link, the gateway times them, and the draft model loads.
+                await run_case(client, name, cases[0], 20)
+            if mode == "off":  # The plain answers come from one batch.
+                answers = await asyncio.gather(*(run_case(client, name, each, arguments.token_count) for each in cases))
+            while (await client.get_json("/v1/audits"))["oldest_unresolved_s"]:
+                await asyncio.sleep(0.2)
+            links.set_conditions(arguments.round_trip_ms, arguments.mbit_per_s)
+            token_count = arguments.plain_token_count if mode == "off" else arguments.token_count
+            for case, (_, expected_ids) in zip(cases, answers, strict=True) if mode in results else ():
+                result, token_ids = await run_case(client, name, case, token_count)
                 results[mode].append(result)
                 differing_counts[mode] += token_ids != expected_ids[:token_count]
-        for stream_count, mode in itertools.product(arguments.stream_counts, ("off", "all")):
-            rate = await measure_streams(clients[mode], name, stream_count)
-            print(f"drafting={mode}: {stream_count} streams, {rate:.1f} tokens/s")
-        started_at_s, body = time.perf_counter(), {"model": name, "prompt": workload.create_long_prompt()}
-        async for event in clients["all"].stream_events("/v1/completions", body | {"max_tokens": 1}):
-            if event["choices"]:
-                print(f"first token of a long prompt: {time.perf_counter() - started_at_s:.1f} s")
-                break
-        links.set_conditions()
+            for stream_count in arguments.stream_counts if mode != "lookup" else ():
+                rate = await measure_streams(client, name, stream_count)
+                print(f"drafting={mode}: {stream_count} streams, {rate:.1f} tokens/s")
+            if mode == "all":
+                await time_long_prompt(client, name)
+            links.set_conditions()
         for mode in arguments.modes:
             workload.print_rates(f"drafting={mode}", results[mode], f"differing answers: {differing_counts[mode]}")
         for mode in [mode for mode in results if mode != "off" and "off" in results]:
             gains = [each.rate / plain.rate for each, plain in zip(results[mode], results["off"], strict=True)]
             print(f"drafting={mode}: gain median {statistics.median(gains):.2f}, minimum {min(gains):.2f}")
-        print("audits:", await clients["off"].get_json("/v1/audits"))
-        print("members:", *[member["state"] for member in (await clients["off"].get_json("/v1/members"))["data"]])
+        print("audits:", await client.get_json("/v1/audits"))
+        print("members:", *[member["state"] for member in (await client.get_json("/v1/members"))["data"]])
 
 
 async def measure_coop(arguments: argparse.Namespace, links: Links) -> None:
@@ -104,11 +104,9 @@ async def measure_coop(arguments: argparse.Namespace, links: Links) -> None:
             (str(arguments.model),),
             str(arguments.draft_model),
             member_count=BLOCK_COUNT,
-            gateway_count=len(DRAFTING_MODES),
             node_settings=settings,
         )
         async with start_local_cluster(options) as cluster:
-            await configure_nodes(cluster, arguments.core_count)
             await measure_modes(arguments, cluster, links)
 
 
