@@ -51,7 +51,7 @@ class FakeMember:
         )
         self.loaded = LoadedBlock(None, block_index, self, layout)
         self.gateway, self.meter = mock.Mock(), HopMeter()
-        self.batcher = batcher_type(self.complete_steps, self.end_jobs, self.meter, lambda: [self.gateway])
+        self.batcher = batcher_type(self, self.end_jobs, self.meter, lambda: [self.gateway])
         self.passes = []
         self.loop = asyncio.get_running_loop()
         self.started_at_s = self.loop.time()
@@ -65,7 +65,7 @@ class FakeMember:
         self.loop._selector.now_s += row_count * self.loaded.layout.parameter_counts[0] / INITIAL_COST_PER_S
         return [step.payload for step in steps]
 
-    def complete_steps(self, jobs, outputs, _is_prefill):
+    def forward_steps(self, jobs, outputs, _is_prefill):
         for job, output in zip(jobs, outputs, strict=True):
             job.computed_count += len(output)
             job.output += output

@@ -44,8 +44,8 @@ class ChainMember(FakeMember):
         self.gateway = None
         self.loaded.layout.block_count, self.loaded.layout.compute_step_cost = BLOCK_COUNT, compute_step_cost
 
-    def complete_steps(self, jobs, outputs, is_prefill):
-        super().complete_steps(jobs, outputs, is_prefill)
+    def forward_steps(self, jobs, outputs, is_prefill):
+        super().forward_steps(jobs, outputs, is_prefill)
         for job, output in zip(jobs, outputs, strict=True):
             if job.next_job:
                 job.next_job.block.send_step(job.next_job, output)

@@ -135,7 +135,7 @@ async def test_failed_download_is_a_fault_only_if_its_cause_is_local(member, err
 async def test_failed_write_stops_being_a_fault_without_another_job(member, monkeypatch):
     runner = member.worker._runner
     runner._spool.append_parts = mock.Mock(side_effect=UnavailableError("cannot write"))
-    runner._forward_outputs([], [], False)
+    runner.forwarder.forward_steps([], [], False)
     assert (await get_reported_faults(member)).is_local
     monkeypatch.setattr("shardex.member.worker.get_monotonic_s", lambda: get_monotonic_s() + 60)
     assert not (await get_reported_faults(member)).is_local

@@ -42,13 +42,13 @@ def list_next_steps(member):
 
 
 async def test_frame_runs_in_one_pass_and_one_write_and_leaves_as_one_frame(member):
-    block = member.jobs[0].block
+    executor = member.jobs[0].block._executor
     with (
-        mock.patch.object(block, "run_steps", wraps=block.run_steps) as run_steps,
+        mock.patch.object(executor, "run_pass", wraps=executor.run_pass) as run_pass,
         mock.patch.object(member.spool, "_write_record", wraps=member.spool._write_record) as write_record,
     ):
         (frame,), causes = await run_frame(member, list_next_steps(member))
-    assert (run_steps.call_count, write_record.call_count, causes) == (1, 1, {})
+    assert (run_pass.call_count, write_record.call_count, causes) == (1, 1, {})
     assert list(frame.ticket_ids) == [job.ticket.ticket_id for job in member.jobs]
 
 
@@ -104,11 +104,12 @@ async def test_no_step_of_a_revoked_manifest_runs(member):
 
 
 async def test_member_reports_its_hop_since_the_previous_report(member):
-    member.runner._meter.report_at_s = 0.0
-    await run_frame(member, list_next_steps(member))
+    for _ in range(2):
+        member.runner._meter._report_at_s = 0.0
+        await run_frame(member, list_next_steps(member))
     (report,) = [call.args[0] for call in member.gateway.send.call_args_list if isinstance(call.args[0], HopTimes)]
     assert (report.frame_count, report.pass_count, report.decode_row_count, report.prompt_row_count) == (1, 1, 5, 0)
-    assert report.cached_position_count == 5 * PROMPT_TOKEN_COUNT
+    assert report.cached_position_count == 5 * (PROMPT_TOKEN_COUNT + 1)
     assert min(report.queued_s, report.compute_s, report.spool_s) > 0
     assert member.runner._meter.get_totals().prompt_row_count == 5 * PROMPT_TOKEN_COUNT
 

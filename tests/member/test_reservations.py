@@ -12,7 +12,7 @@ from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier, seal_ticket
 from shardex.errors import UnavailableError
-from shardex.member import runner
+from shardex.member import forwarding, runner
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
 from shardex.model.execution.block import Block
@@ -85,6 +85,7 @@ async def compute_prompt(job):
 @pytest.mark.parametrize("token_count", [1, 129, 1000])
 async def test_waiting_rows_and_cache_stay_within_the_reservation(create_member, token_count):
     member, sizes_bytes = create_member(), []
+    member.runner._batcher.run_frame = lambda *_: False  # Otherwise a short prompt never waits.
     job = member.start_job(token_count, token_count + 1)
     complete_step = job.complete_step
 
@@ -102,8 +103,8 @@ async def test_waiting_rows_and_cache_stay_within_the_reservation(create_member,
 
 async def test_computed_rows_of_a_queued_prompt_leave_the_heap(create_member, monkeypatch):
     member = create_member()
-    monkeypatch.setattr(runner, "_MAX_UNTRIMMED_BYTES", 256 * len(member.row))
-    monkeypatch.setattr(runner, "trim_heap", trim_heap := mock.Mock())
+    monkeypatch.setattr(forwarding, "_MAX_UNTRIMMED_BYTES", 256 * len(member.row))
+    monkeypatch.setattr(forwarding, "trim_heap", trim_heap := mock.Mock())
     await compute_prompt(member.start_job(1000, 1000))
     assert trim_heap.call_count == 3
 

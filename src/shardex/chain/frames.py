@@ -8,7 +8,7 @@ branch. A **frame** has one column for each field of its steps, and one matrix w
     sizes_bytes  [272, 272, 816]
     rows         a's row, b's row, then the three rows of c's prompt
 
-`list_steps` checks only that the columns and the matrix fit together, and otherwise closes the link. Whether a step
+`check_columns` checks only that the columns and the matrix fit together, and otherwise closes the link. Whether a step
 continues its job is for the receiver to check, and a wrong one fails that job alone.
 """
 
@@ -57,16 +57,20 @@ def create_frame(edge_index: int, steps: Sequence[Step]) -> Frame:
     return Frame(edge_index, get_monotonic_s(), b"".join(payloads), sizes_bytes, ticket_ids, positions, *columns)
 
 
-def list_steps(frame: Frame) -> list[Step]:
+def check_columns(frame: Frame) -> None:
     """Raise ProtocolError if the columns differ in length, or do not divide the matrix."""
-    _, _, rows, sizes_bytes, ticket_ids, positions, *columns = astuple(frame)
-    lengths = {len(sizes_bytes), len(ticket_ids), len(positions), *map(len, columns)}
-    if len(lengths) > 1 or sum(sizes_bytes) != len(rows):
+    lengths = set(map(len, astuple(frame)[3:]))
+    if len(lengths) > 1 or sum(frame.sizes_bytes) != len(frame.rows):
         raise ProtocolError(
-            f"a frame has columns of lengths {sorted(lengths)}, and {len(rows)} bytes of rows "
-            f"for sizes_bytes that add up to {sum(sizes_bytes)}"
+            f"a frame has columns of lengths {sorted(lengths)}, and {len(frame.rows)} bytes of rows "
+            f"for sizes_bytes that add up to {sum(frame.sizes_bytes)}"
         )
-    offset = 0
+
+
+def list_steps(frame: Frame) -> list[Step]:
+    """Raise like `check_columns`."""
+    check_columns(frame)
+    (_, _, rows, sizes_bytes, ticket_ids, positions, *columns), offset = astuple(frame), 0
     payloads = [rows[offset : (offset := offset + size_bytes)] for size_bytes in sizes_bytes]
     return list(map(Step, ticket_ids, positions, payloads, *columns))
 

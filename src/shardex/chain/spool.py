@@ -41,9 +41,9 @@ _SIZE_FIELD_BYTES = 4
 _EXTENT_FORMAT = struct.Struct("iiqq")  # Edge index, index in the entry's segments, offset, size.
 
 EdgePart = tuple[bytes, int, bytes]  # Ticket ID, edge index, and the edge's next bytes.
-_Extent = tuple[bytes, int, int]  # Ticket ID, edge index, size.
+Extent = tuple[bytes, int, int]  # Ticket ID, edge index, size.
 _encoder = msgspec.msgpack.Encoder()
-_decoder = msgspec.msgpack.Decoder(list[_Extent])
+_decoder = msgspec.msgpack.Decoder(list[Extent])
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -115,7 +115,20 @@ class Spool:
         if self._private_ids:
             parts = self._append_private_parts(parts)
         if parts:
-            self._append_shared_record(*_split_parts(parts))
+            self.append_record(*_split_parts(parts))
+
+    def append_record(self, extents: list[Extent], payloads: list[bytes]) -> None:
+        """Like `append_parts`, in one write to the shared segment. The extents divide the concatenated `payloads`."""
+        if self._private_ids:
+            self._private_ids.difference_update(map(operator.itemgetter(0), extents))
+        try:
+            segment = self._segment or self._open_segment()
+            self._write_record(segment, self._descriptor, extents, payloads)
+        except OSError as error:
+            self.close_segment()
+            raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
+        if segment.size_bytes >= min(SEGMENT_SIZE_BYTES, self._quota_bytes // 16):
+            self.close_segment()
 
     def extend_edge(self, ticket_id: bytes, edge_index: int, payload: bytes) -> None:
         """Append to an edge of a ticket without a reservation. Raise like `reserve` and `append_parts`."""
@@ -133,8 +146,7 @@ class Spool:
 
     def discard_tail(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> None:
         """Remove an edge's last `size_bytes`, which still count against its reservation. Raise like `append_parts`."""
-        self._private_ids.discard(ticket_id)
-        self._append_shared_record([(ticket_id, edge_index, -size_bytes)], [])
+        self.append_record([(ticket_id, edge_index, -size_bytes)], [])
         self.reduce_reservation(ticket_id, size_bytes)
 
     def _require_room(self, size_bytes: int) -> None:
@@ -156,7 +168,6 @@ class Spool:
             if sum(len(part[2]) for part in ticket_parts) >= MIN_PRIVATE_RECORD_SIZE_BYTES:
                 self._append_private_record(self._entries[ticket_id], ticket_parts)
             else:
-                self._private_ids.remove(ticket_id)
                 shared_parts += ticket_parts
         return shared_parts
 
@@ -173,17 +184,7 @@ class Spool:
         except OSError as error:
             raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
 
-    def _append_shared_record(self, extents: list[_Extent], payloads: list[bytes]) -> None:
-        try:
-            segment = self._segment or self._open_segment()
-            self._write_record(segment, self._descriptor, extents, payloads)
-        except OSError as error:
-            self.close_segment()
-            raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
-        if segment.size_bytes >= min(SEGMENT_SIZE_BYTES, self._quota_bytes // 16):
-            self.close_segment()
-
-    def _write_record(self, segment: _Segment, descriptor: int, extents: list[_Extent], payloads: list[bytes]) -> None:
+    def _write_record(self, segment: _Segment, descriptor: int, extents: list[Extent], payloads: list[bytes]) -> None:
         header = _encoder.encode(extents)
         header = (b"" if segment.size_bytes else FORMAT_HEADER) + len(header).to_bytes(_SIZE_FIELD_BYTES) + header
         offset = start_offset = segment.size_bytes + len(header)
@@ -298,7 +299,7 @@ def list_parts(size_bytes: int, row_size_bytes: int = 1) -> list[tuple[int, int]
     return [(min(stride, size_bytes - offset), offset) for offset in range(0, size_bytes, stride)]
 
 
-def _split_parts(parts: Sequence[EdgePart]) -> tuple[list[_Extent], list[bytes]]:
+def _split_parts(parts: Sequence[EdgePart]) -> tuple[list[Extent], list[bytes]]:
     return [(ticket_id, index, len(payload)) for ticket_id, index, payload in parts], [part[2] for part in parts]
 
 

@@ -12,17 +12,20 @@ step. The slices of all members thus overlap in time, and a token is delayed by 
 
 import asyncio
 import dataclasses
+import itertools
 import logging
 import math
+import operator
 import time
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from shardex.chain.frames import MAX_FRAME_STEP_COUNT, MAX_MATRIX_SIZE_BYTES
+from shardex.chain.frames import MAX_FRAME_STEP_COUNT, MAX_MATRIX_SIZE_BYTES, Frame
 from shardex.chain.layout import ROWS_PER_MEMORY_READ, compute_prompt_rank_s
 from shardex.clock import get_monotonic_s
+from shardex.member.forwarding import Forwarder
 from shardex.member.hop_meter import HopMeter
 from shardex.member.job import Job
 from shardex.model.execution.block import BlockStep
@@ -47,6 +50,7 @@ MIN_PIPELINED_JOB_COUNT = 3  # Fewer rows take as long even in Q4.
 MAX_SKIPPED_INTERVAL_S = 0.1  # Two such intervals still meet the default deadline of a token.
 _SPEED_WEIGHT = 0.25
 _TIMER_RESOLUTION_S = 0.001
+_get_cache, _get_sampling = operator.attrgetter("cache"), operator.attrgetter("ticket.sampling")
 
 
 @dataclasses.dataclass(slots=True)
@@ -73,17 +77,15 @@ class PassResult(NamedTuple):
 
 
 class Batcher:
-    """`handle_outputs` completes each job's running step, and is told whether the pass was one of prompts."""
-
     def __init__(
         self,
-        handle_outputs: Callable[[list[Job], list[bytes], bool], None],
+        forwarder: Forwarder,
         handle_error: Callable[[list[Job]], None],
         meter: HopMeter,
         list_gateways: Callable[[], Iterable[Connection]],
     ) -> None:
         self.activity_count = 0  # Received prefill steps, and passes.
-        self._handle_outputs = handle_outputs
+        self._forwarder = forwarder
         self._handle_error = handle_error
         self._meter = meter
         self._list_gateways = list_gateways
@@ -114,19 +116,59 @@ class Batcher:
                 self.activity_count += 1
         self._schedule_turn()
 
+    def run_frame(self, jobs: list[Job], frame: Frame) -> bool:
+        """Run and forward a regular frame now, and return True, if it would be a turn's only pass anyway."""
+        first_job, job_count, streams = jobs[0], len(jobs), self._streams
+        _, block_index, block, layout = first_job.loaded
+        is_paced = first_job.ticket.batch_interval_s > 0
+        if self._is_scheduled or (not block_index if is_paced else self._prompts or job_count < len(streams)):
+            return False
+        position_count, row_count = sum(frame.positions), len(frame.rows) // first_job.row_size_bytes
+        step_cost = layout.compute_step_cost(block_index, position_count // job_count, 1)
+        row_cost, row_counts = layout.parameter_counts[block_index], [1] * job_count
+        if job_count * step_cost + (row_count - job_count + ROWS_PER_MEMORY_READ) * row_cost > MAX_INLINE_COST:
+            return False
+        if job_count > self._compute_max_job_count(first_job, step_cost):
+            return False
+        started_at_s, times = get_monotonic_s(), self._meter.current
+        if prompt_count := frame.positions.count(0):
+            row_counts = [size_bytes // first_job.row_size_bytes for size_bytes in frame.sizes_bytes]
+            if layout.compute_step_cost(block_index, 0, max(row_counts)) > HOP_COST:
+                return False
+            self._adopt_timing(jobs[frame.positions.index(0)])
+        streams.update(zip(jobs, itertools.repeat(started_at_s)))
+        self.activity_count += 1
+        times.decode_row_count += job_count - prompt_count
+        times.prompt_row_count += row_count - job_count + prompt_count
+        times.cached_position_count += position_count
+        try:
+            cpu_started_at_s, samplings = time.thread_time(), map(_get_sampling, jobs)
+            output_rows = block.run_matrix(list(map(_get_cache, jobs)), row_counts, frame.rows, samplings)
+            cpu_time_s, ended_at_s = time.thread_time() - cpu_started_at_s, get_monotonic_s()
+            self._decode_duration_s = ended_at_s - started_at_s
+            self._meter.record_pass(started_at_s - first_job.source.received_at_s, self._decode_duration_s, cpu_time_s)
+            self._forwarder.forward_frame(jobs, frame, output_rows, ended_at_s)
+        except Exception:
+            logger.exception("a frame of %d steps failed", job_count)
+            self._handle_error(jobs)
+        return True
+
     def remove_job(self, job: Job) -> None:
         self._decoding_jobs.pop(job, None)
         self._prompts.pop(job, None)
         self._streams.pop(job, None)
 
-    def _register_job(self, job: Job, now_s: float) -> None:
+    def _adopt_timing(self, job: Job) -> None:
         ticket = job.ticket
         self._interval_s = min(self._interval_s, ticket.batch_interval_s) if self._prompts else ticket.batch_interval_s
         self._is_first_block = job.loaded.block_index == 0
         # The time that a gateway measures includes this member's slices, so it must not lengthen them in turn.
         gap_s = MAX_TOKEN_GAP_FACTOR * ticket.max_decode_wait_s * job.loaded.layout.block_count
         self._max_token_gap_s = min(self._max_token_gap_s or gap_s, gap_s) if self._prompts else gap_s
-        is_whole = len(job.pending_steps) == 1 and job.received_count == ticket.prompt_token_count
+
+    def _register_job(self, job: Job, now_s: float) -> None:
+        self._adopt_timing(job)
+        is_whole = len(job.pending_steps) == 1 and job.received_count == job.prompt_token_count
         if is_whole and not job.is_restoring and self._can_join_streams(job):
             self._streams[job] = now_s
         else:
@@ -227,8 +269,8 @@ class Batcher:
             streams[job] = self._started_at_s
             steps.append(step := job.take_step())
             size_bytes += len(step.payload)
-            if job.computed_count < job.ticket.prompt_token_count:
-                prompt_row_count += job.ticket.prompt_token_count - job.computed_count
+            if job.computed_count < job.prompt_token_count:
+                prompt_row_count += job.prompt_token_count - job.computed_count
         row_count, times = size_bytes // first_job.row_size_bytes, self._meter.current
         times.decode_row_count += row_count - prompt_row_count
         times.prompt_row_count += prompt_row_count
@@ -251,8 +293,8 @@ class Batcher:
         """Return whether prompts must yield to streams, as they do except within one burst on an unpaced chain."""
         return bool(self._streams) and (
             self._interval_s > 0
-            or any(job.computed_count - job.ticket.prompt_token_count >= MAX_BURST_TOKEN_COUNT for job in self._streams)
-            or any(job.ticket.prompt_token_count > MIN_EFFICIENT_TOKEN_COUNT for job in self._prompts)
+            or any(job.computed_count - job.prompt_token_count >= MAX_BURST_TOKEN_COUNT for job in self._streams)
+            or any(job.prompt_token_count > MIN_EFFICIENT_TOKEN_COUNT for job in self._prompts)
         )
 
     def _compute_slack_s(self) -> float:
@@ -296,7 +338,7 @@ class Batcher:
             token_count = min(pending_count, free_count)
             cost = layout.compute_step_cost(block_index, job.computed_count, token_count)
             if next_pass.jobs:
-                is_complete = job.computed_count + token_count == job.ticket.prompt_token_count
+                is_complete = job.computed_count + token_count == job.prompt_token_count
                 if job.block is not first_job.block or not is_complete or next_pass.cost + cost > budget:
                     break
             elif cost > budget:
@@ -329,16 +371,13 @@ class Batcher:
 
     def _complete_pass(self, current_pass: Pass, result: PassResult) -> None:
         self.activity_count += 1
-        jobs, times, (outputs, started_at_s, duration_s, cpu_time_s) = current_pass.jobs, self._meter.current, result
-        times.pass_count += 1
-        times.queued_s += max(0.0, started_at_s - current_pass.queued_at_s)
-        times.compute_s += cpu_time_s
-        times.core_wait_s += max(0.0, duration_s - cpu_time_s)
+        jobs, (outputs, started_at_s, duration_s, cpu_time_s) = current_pass.jobs, result
+        self._meter.record_pass(started_at_s - current_pass.queued_at_s, duration_s, cpu_time_s)
         try:
             if outputs is None:
                 self._handle_error(jobs)
             else:
-                self._handle_outputs(jobs, outputs, current_pass.is_prefill)
+                self._forwarder.forward_steps(jobs, outputs, current_pass.is_prefill)
         except Exception:
             logger.exception("cannot forward a batch of %d steps", len(jobs))
             self._handle_error(jobs)
@@ -362,7 +401,7 @@ class Batcher:
         for job in jobs:
             if prompt := self._prompts.get(job):  # Otherwise it has ended.
                 prompt.queued_at_s = now_s if job.pending_steps else math.inf
-                if job.computed_count >= job.ticket.prompt_token_count:
+                if job.computed_count >= job.prompt_token_count:
                     del self._prompts[job]
                     # Its first decode step is due as much later as its prompt is slower at the remaining members.
                     remaining_count = job.loaded.layout.block_count - job.loaded.block_index

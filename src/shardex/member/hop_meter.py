@@ -6,6 +6,7 @@ import math
 import weakref
 
 from shardex.chain.hop_times import HopTimes
+from shardex.clock import get_monotonic_s
 from shardex.transport.connection import Connection
 from shardex.transport.flow_control import MAX_CLOCK_DRIFT
 
@@ -20,11 +21,11 @@ class _Link:
 
 
 class HopMeter:
-    """The member adds to `current`, and calls `send_report` after a pass that ends at `report_at_s` or later."""
+    """`current` has the sums since the latest report."""
 
     def __init__(self) -> None:
         self.current = HopTimes()
-        self.report_at_s = 0.0
+        self._report_at_s = 0.0
         self._reported = HopTimes()
         self._links = weakref.WeakKeyDictionary[Connection, _Link]()
         self._excess_delay_s = 0.0  # The part of `current.link_s` above the links' minimum.
@@ -44,7 +45,22 @@ class HopMeter:
         self.current.link_s += delay_s - link.min_delay_s + link.min_one_way_s
         self.current.frame_count += 1
 
-    def send_report(self, gateway: Connection, now_s: float) -> None:
+    def record_pass(self, queued_s: float, duration_s: float, cpu_time_s: float) -> None:
+        times = self.current
+        times.pass_count += 1
+        times.queued_s += max(0.0, queued_s)
+        times.compute_s += cpu_time_s
+        times.core_wait_s += max(0.0, duration_s - cpu_time_s)
+
+    def record_spooling(self, started_at_s: float, gateway: Connection) -> float:
+        """End a pass, report to `gateway` if that is due, and return the time. A timer would wake the process."""
+        now_s = get_monotonic_s()
+        self.current.spool_s += now_s - started_at_s
+        if now_s >= self._report_at_s:
+            self._send_report(gateway, now_s)
+        return now_s
+
+    def _send_report(self, gateway: Connection, now_s: float) -> None:
         """A frame is read only once this process has a core, so that wait is moved out of the link's time."""
         report, previous_delay_s, self._run_delay_s = self.current, self._run_delay_s, _read_run_delay_s()
         wake_up_s = min(self._excess_delay_s, max(0.0, self._run_delay_s - previous_delay_s - report.core_wait_s))
@@ -52,7 +68,7 @@ class HopMeter:
         report.core_wait_s += wake_up_s
         gateway.send(report)
         self._reported += report
-        self.current, self._excess_delay_s, self.report_at_s = HopTimes(), 0.0, now_s + REPORT_INTERVAL_S
+        self.current, self._excess_delay_s, self._report_at_s = HopTimes(), 0.0, now_s + REPORT_INTERVAL_S
 
 
 def _read_run_delay_s() -> float:

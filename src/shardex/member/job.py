@@ -5,6 +5,8 @@ A step passes through three calls, and a job has at most one step between the la
     accept_step    checks that it continues the job, and queues it in `pending_steps`
     take_step      makes the oldest rows the `running_step`, dividing or joining the prompt's steps as asked
     complete_step  adds that step to the digests, and turns it into the step for the next edge
+
+The steps of a regular frame are never queued, and need only `commit_rows`; see `runner.py`.
 """
 
 import asyncio
@@ -42,6 +44,8 @@ class LoadedBlock(NamedTuple):
 class Job:
     """A job runs from when it has a cache until `end`, which calls `handle_end` once. Its tensors are in the spool."""
 
+    is_speculative = False
+
     def __init__(
         self,
         ticket: Ticket,
@@ -60,10 +64,14 @@ class Job:
         self.pending_steps: collections.deque[Step] = collections.deque()
         self.running_step = _NO_STEP
         self.row_size_bytes = loaded.layout.row_sizes_bytes[loaded.block_index]  # Of the input.
+        self.prompt_token_count, self.max_token_count = ticket.prompt_token_count, ticket.max_token_count
         self.branch = 0
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
         self.progress: asyncio.Event | None = None  # Set when cached positions are rebuilt, and when the job ends.
+        # The sizes of the earlier blocks' commitments.
+        self._digest_size_bytes = loaded.block_index * DIGEST_SIZE_BYTES
+        self._tag_size_bytes = loaded.block_index * TAG_SIZE_BYTES
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
         self._prefix_hasher: blake3 | None = None
@@ -77,11 +85,11 @@ class Job:
 
     def accept_step(self, step: Step, is_admissible: bool = False) -> None:
         """Queue `step`, or raise InvalidInputError. `is_admissible` says that its rows have passed that check."""
-        ticket, position = self.ticket, self.received_count
+        position = self.received_count
         token_count = len(step.payload) // self.row_size_bytes
-        limit = ticket.prompt_token_count - position
+        limit = self.prompt_token_count - position
         if limit <= 0:
-            limit = position < ticket.max_token_count and not self.is_restoring
+            limit = position < self.max_token_count and not self.is_restoring
         if step.position != position or not 0 < token_count <= limit:
             raise InvalidInputError(
                 f"step has position={step.position} and token_count={token_count}; "
@@ -111,12 +119,12 @@ class Job:
     def take_trace(self, cache: KvCache) -> bytes:
         """Return the bytes that precede the first output row, if `needs_trace`."""
         self.needs_trace = False
-        return self.block.layout.create_trace(cache.routing_digests, self.ticket.prompt_token_count)
+        return self.block.layout.create_trace(cache.routing_digests, self.prompt_token_count)
 
     def count_pending_prompt_rows(self) -> int:
         last = self.pending_steps[-1]
         stop_position = last.position + len(last.payload) // self.row_size_bytes
-        return min(stop_position, self.ticket.prompt_token_count) - self.pending_steps[0].position
+        return min(stop_position, self.prompt_token_count) - self.pending_steps[0].position
 
     def take_step(self) -> BlockStep:
         """Start the oldest pending step, which must reach the end of the prompt."""
@@ -140,7 +148,7 @@ class Job:
                 pending_steps.popleft()
         payload, position = b"".join(payloads), first_step.position
         self.running_step = replace(last_step, position=position, payload=payload, ticket=first_step.ticket)
-        sampling = self.ticket.sampling if position + token_count == self.ticket.prompt_token_count else None
+        sampling = self.ticket.sampling if position + token_count == self.prompt_token_count else None
         return BlockStep(self.cache, payload, sampling, 1, self.is_restoring)
 
     def complete_cached_step(self) -> None:
@@ -152,24 +160,31 @@ class Job:
 
     def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> Sequence[Step]:
         """Add the running step to the digests, and return the steps for the next edge."""
-        step, ticket, self.running_step = self.running_step, self.ticket, _NO_STEP
-        self.computed_count = token_count = self.computed_count + len(step.payload) // self.row_size_bytes
-        self._input_hasher.update(committed_input)
-        self._output_hasher.update(committed_output)
+        step, self.running_step = self.running_step, _NO_STEP
+        token_count = self.computed_count + len(step.payload) // self.row_size_bytes
         step.payload = output
-        if token_count < ticket.prompt_token_count:
-            step.digests = step.tags = b""
-        else:
-            # The sizes are fixed here, so that an upstream member cannot make this member's frame malformed.
-            block_index, output_digest = self.loaded.block_index, self._output_hasher.digest()
-            tag = compute_tag(self.job_key, token_count, self._input_hasher.digest() + output_digest, self.branch)
-            step.digests = step.digests[: block_index * DIGEST_SIZE_BYTES] + output_digest
-            step.tags = step.tags[: block_index * TAG_SIZE_BYTES] + tag
-        if step.ticket and (self.destination is self.gateway or step.position != ticket.cached_token_count):
+        step.digests, step.tags = self.commit_rows(
+            token_count, committed_input, committed_output, step.digests, step.tags
+        )
+        if step.ticket and (self.destination is self.gateway or step.position != self.ticket.cached_token_count):
             step.ticket = None
-        if token_count == ticket.prompt_token_count and self.loaded.is_last:
+        if token_count == self.prompt_token_count and self.loaded.is_last:
             step.position = token_count - 1
         return (step,)
+
+    def commit_rows(
+        self, token_count: int, input_rows: bytes, output_rows: bytes, digests: bytes, tags: bytes
+    ) -> tuple[bytes, bytes]:
+        """Extend the edges to `token_count` positions. Return the earlier blocks' commitments and this one's."""
+        self.computed_count = token_count
+        self._input_hasher.update(input_rows)
+        self._output_hasher.update(output_rows)
+        if token_count < self.prompt_token_count:
+            return b"", b""
+        output_digest = self._output_hasher.digest()
+        tag = compute_tag(self.job_key, token_count, self._input_hasher.digest() + output_digest, self.branch)
+        # The sizes are fixed here, so that an upstream member cannot make this member's frame malformed.
+        return digests[: self._digest_size_bytes] + output_digest, tags[: self._tag_size_bytes] + tag
 
     def fail(self, cause: FailureCause, reason: str) -> None:
         self.end()

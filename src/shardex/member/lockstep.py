@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterable
 from typing import Any
 
+from shardex.chain.frames import Frame
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.clock import get_monotonic_s
 from shardex.member.batcher import MIN_EFFICIENT_TOKEN_COUNT, Batcher, Pass, PassResult
@@ -44,6 +45,9 @@ class LockstepBatcher(Batcher):
             else:
                 super().add_jobs([job])
             self._stop_awaiting_job(job)
+
+    def run_frame(self, jobs: list[Job], frame: Frame) -> bool:
+        return False  # Its steps may have to wait for others.
 
     def remove_job(self, job: Job) -> None:
         super().remove_job(job)
@@ -105,4 +109,4 @@ class LockstepBatcher(Batcher):
 
 def _count_prompt_tokens(job: Job) -> int:
     """Return the number of the prompt's positions that are not yet computed."""
-    return max(0, job.ticket.prompt_token_count - job.computed_count)
+    return max(0, job.prompt_token_count - job.computed_count)

@@ -1,14 +1,18 @@
-"""Runs a member's jobs: reserves their resources, accepts steps, computes them, and forwards the committed outputs."""
+"""Runs a member's jobs: reserves their resources, and checks each frame before the batcher or a kernel sees it.
+
+A frame is **regular** if each step is the next token, or the whole prompt, of another plain job, and all have one block
+and one next hop. Most are. If the batcher would run it as it is, it stays in columns from the link to the next link.
+Any other frame is taken apart into steps, which wait in their jobs' queues.
+"""
 
 import asyncio
 import collections
 import contextlib
 import logging
 import math
-from collections.abc import Iterable
 from typing import NamedTuple
 
-from shardex.chain.frames import Frame, FrameOutbox, list_steps
+from shardex.chain.frames import Frame, check_columns, list_steps
 from shardex.chain.hop_times import export_hop_times
 from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import (
@@ -23,12 +27,13 @@ from shardex.chain.messages import (
     StartJob,
     Step,
 )
-from shardex.chain.spool import EdgePart, Spool
+from shardex.chain.spool import Spool
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
+from shardex.member.forwarding import Forwarder
 from shardex.member.hop_meter import HopMeter
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
@@ -37,7 +42,6 @@ from shardex.member.prefixes import Prefixes
 from shardex.member.rebuilding import rebuild_cache
 from shardex.member.speculative_job import SpeculativeJob
 from shardex.model.execution.block import KvCache
-from shardex.node.memory import trim_heap
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
@@ -50,7 +54,6 @@ logger = logging.getLogger(__name__)
 GATEWAY_PING_AFTER_S = 5.0
 GATEWAY_PING_TIMEOUT_S = LEASE_DURATION_S - GATEWAY_PING_AFTER_S
 _MAX_CANCELLED_COUNT = 4096
-_MAX_UNTRIMMED_BYTES = 16 << 20
 
 
 class GatewaySession(NamedTuple):
@@ -73,8 +76,6 @@ class JobRunner:
         self.scheduler_id = ""  # The gateway of the latest epoch. Only its tickets start jobs.
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
-        self.write_error = ""  # Of the latest write to the spool.
-        self.write_failed_at_s = 0.0
         self.prefixes = Prefixes(spool, behavior)
         self._node = node
         self._behavior = None if type(behavior) is Behavior else behavior  # An honest member calls no hook.
@@ -82,12 +83,11 @@ class JobRunner:
         self._sessions = sessions
         self._links = links
         self._spool = spool
-        self._outbox = FrameOutbox()
         self._meter = HopMeter()
         export_hop_times(node.metrics.add, self._meter.get_totals)
-        self._untrimmed_bytes = 0  # Of the input rows that left a queue since the heap was last trimmed.
+        self.forwarder = Forwarder(spool, self._behavior, self._meter)
         batcher_type = LockstepBatcher if node.config.lockstep_batches else Batcher
-        self._batcher = batcher_type(self._forward_outputs, self._fail_batch, self._meter, self._list_gateways)
+        self._batcher = batcher_type(self.forwarder, self._fail_batch, self._meter, self._list_gateways)
         # Jobs that were ended before their first step arrived; an ordered set.
         self._cancelled_ids = collections.OrderedDict[bytes, None]()
         node.endpoint.on_message(Frame, self._handle_frame, Role.GATEWAY, Role.MEMBER)
@@ -132,20 +132,26 @@ class JobRunner:
 
     def _handle_frame(self, connection: Connection, frame: Frame) -> bool:
         """Return whether a running job expected any of the steps."""
-        running_jobs, ready_jobs, loaded, is_admissible = self.jobs, [], None, False
-        for step in list_steps(frame):
-            job = running_jobs.get(step.ticket_id)
-            if job is None and step.ticket is not None:
-                job = self._start_job(connection, frame.edge_index, step.ticket_id, step.ticket)
-            if job is None or job.source is not connection:
-                continue
-            if loaded is None:
-                loaded, is_admissible = job.loaded, self._is_matrix_admissible(job, frame)
-            if self._accept_step(job, step, is_admissible and job.loaded is loaded):
-                ready_jobs.append(job)
-        if loaded is None:
+        check_columns(frame)
+        running_jobs = self.jobs
+        if any(frame.tickets):
+            for ticket_id, sealed in zip(frame.ticket_ids, frame.tickets, strict=True):
+                if sealed and ticket_id not in running_jobs:
+                    self._start_job(connection, frame.edge_index, ticket_id, sealed)
+        jobs = [job for job in map(running_jobs.get, frame.ticket_ids) if job and job.source is connection]
+        if not jobs:
             return False
         self._meter.record_frame(connection, frame.sent_at_s)
+        loaded, is_admissible = jobs[0].loaded, self._is_matrix_admissible(jobs[0], frame)
+        if is_admissible and not self._behavior and _is_regular(jobs, frame) and self._batcher.run_frame(jobs, frame):
+            return True
+        ready_jobs = [
+            job
+            for step in list_steps(frame)
+            if (job := running_jobs.get(step.ticket_id))
+            and job.source is connection
+            and self._accept_step(job, step, is_admissible and job.loaded is loaded)
+        ]
         self._batcher.add_jobs([job for job in ready_jobs if job.pending_steps])  # A later step may have failed one.
         return True
 
@@ -299,67 +305,6 @@ class JobRunner:
         if session := self._sessions.get(job.gateway.peer_id):
             session.unreleased_ids.add(ticket_id)
 
-    def _forward_outputs(self, jobs: list[Job], outputs: list[bytes], is_prefill: bool) -> None:
-        """Store the batch, and only then send its commitments."""
-        started_at_s, behavior, outbox = get_monotonic_s(), self._behavior, self._outbox
-        parts: list[EdgePart] = []
-        results = []
-        for job, computed_output in zip(jobs, outputs, strict=True):
-            if job.cache is None:  # It ended while a thread computed the batch.
-                continue
-            if job.is_restoring:
-                job.complete_cached_step()
-                continue
-            committed_input, output, committed_output = job.running_step.payload, computed_output, computed_output
-            if job.pending_steps:
-                self._count_dequeued_input(len(committed_input))
-            if behavior:
-                altered_output = behavior.alter_output(job, committed_input, output)
-                if altered_output is None or not job.is_running:
-                    job.end()
-                    continue
-                output = altered_output
-                committed_input, committed_output = behavior.alter_committed_tensors(job, committed_input, output)
-            if job.needs_trace and output:
-                trace = job.take_trace(job.cache)
-                output, committed_output = trace + output, trace + committed_output
-            results.append((job, job.complete_step(output, committed_input, committed_output)))
-            ticket_id, index = job.ticket.ticket_id, job.loaded.block_index
-            parts += (ticket_id, index, committed_input), (ticket_id, index + 1, committed_output)
-        try:
-            self._spool.append_parts(parts)
-        except UnavailableError as error:
-            logger.error("%s", error)
-            self.write_error, self.write_failed_at_s = str(error), get_monotonic_s()
-            for job, _ in results:
-                job.fail(FailureCause.BUSY, str(error))
-            return
-        if parts:
-            self.write_error = ""
-        now_s, meter, ended_jobs = get_monotonic_s(), self._meter, []
-        meter.current.spool_s += now_s - started_at_s
-        if now_s >= meter.report_at_s:
-            meter.send_report(jobs[0].gateway, now_s)
-        outbox.begin_batch()
-        try:
-            for job, steps in results:
-                for step in _alter_steps(behavior, job, steps) if behavior else steps:
-                    if step.payload:  # The last block has no output before the end of the prompt.
-                        outbox.add_step(job.destination, job.loaded.block_index + 1, step, is_prefill)
-                if job.computed_count == job.ticket.max_token_count and not job.ticket.max_rejected_count:
-                    ended_jobs.append(job)
-        finally:
-            outbox.flush()
-        for job in ended_jobs:
-            job.end()
-
-    def _count_dequeued_input(self, size_bytes: int) -> None:
-        """The cache takes over the reservation of computed rows, but is not on the heap, where they stay resident."""
-        self._untrimmed_bytes += size_bytes
-        if self._untrimmed_bytes >= _MAX_UNTRIMMED_BYTES:
-            self._untrimmed_bytes = 0
-            trim_heap()
-
     def _list_gateways(self) -> list[Connection]:
         return [session.connection for session in self._sessions.values()]
 
@@ -392,8 +337,21 @@ class JobRunner:
         return JobProgress(has_ended=has_ended, activity_count=self._batcher.activity_count)
 
 
-def _alter_steps(behavior: Behavior, job: Job, steps: Iterable[Step]) -> list[Step]:
-    return [altered for step in steps if step.payload for altered in behavior.alter_steps(job, step)]
+def _is_regular(jobs: list[Job], frame: Frame) -> bool:
+    loaded, destination, row_size_bytes = jobs[0].loaded, jobs[0].destination, jobs[0].row_size_bytes
+    if len(set(jobs)) != len(frame.positions) or loaded.layout.has_experts:
+        return False
+    for job, position, size_bytes in zip(jobs, frame.positions, frame.sizes_bytes, strict=True):
+        is_token = size_bytes == row_size_bytes and position >= job.prompt_token_count
+        if not (
+            (is_token or (position == 0 and size_bytes == job.prompt_token_count * row_size_bytes))
+            and position == job.received_count == job.computed_count
+            and job.loaded is loaded
+            and job.destination is destination
+            and not (job.is_speculative or job.is_restoring)
+        ):
+            return False
+    return True
 
 
 def _compute_job_size(job: Job) -> JobSize:

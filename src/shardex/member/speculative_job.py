@@ -18,6 +18,8 @@ class SpeculativeJob(Job):
     `running_jobs` is the member's, and its size tells the gateway how much idle time there is for drafts.
     """
 
+    is_speculative = True
+
     def __init__(
         self,
         ticket: Ticket,
@@ -43,7 +45,7 @@ class SpeculativeJob(Job):
 
         The request travels with the next output. One rollback may precede it, and that output may cause another.
         """
-        has_output = self.computed_count >= self.ticket.prompt_token_count
+        has_output = self.computed_count >= self.prompt_token_count
         max_count = self._rejected_count + (2 * MAX_UNCOMMITTED_COUNT if has_output else 0)
         row_count = max(0, self._max_rejected_count - max_count)
         self._max_rejected_count -= row_count
@@ -52,7 +54,7 @@ class SpeculativeJob(Job):
         return row_count * sum(self.loaded.layout.row_sizes_bytes[block_index : block_index + 2])
 
     def accept_step(self, step: Step, is_admissible: bool = False) -> None:
-        if self.received_count < self.ticket.prompt_token_count:
+        if self.received_count < self.prompt_token_count:
             step.branch = 0
         elif step.branch != self.branch:
             self._start_branch(step)
@@ -63,7 +65,7 @@ class SpeculativeJob(Job):
     def take_step(self) -> BlockStep:
         """Start all pending decode steps."""
         position = self.pending_steps[0].position
-        if position < self.ticket.prompt_token_count:
+        if position < self.prompt_token_count:
             return super().take_step()
         assert self.cache is not None
         if position < self.computed_count:
@@ -76,9 +78,9 @@ class SpeculativeJob(Job):
 
     def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> Sequence[Step]:
         """Return no steps if a rollback has arrived meanwhile."""
-        if self.running_step.position < self.ticket.prompt_token_count:
+        if self.running_step.position < self.prompt_token_count:
             steps = super().complete_step(output, committed_input, committed_output)
-            if self.computed_count == self.ticket.prompt_token_count:
+            if self.computed_count == self.prompt_token_count:
                 hashers = self._input_hasher, self._output_hasher
                 self._rollback_hashers = [RollbackHasher(hasher, self.computed_count) for hasher in hashers]
                 self._input_hasher, self._output_hasher = self._rollback_hashers

@@ -77,8 +77,8 @@ class Worker:
         """Why the spool takes no job, or ""."""
         if self._is_spool_full:
             return f"{self._spool.directory} has no room for a job; free disk space, or raise max_spool_bytes"
-        is_recent = get_monotonic_s() < self._runner.write_failed_at_s + _WRITE_FAULT_DURATION_S
-        return self._runner.write_error if is_recent else ""
+        is_recent = get_monotonic_s() < self._runner.forwarder.write_failed_at_s + _WRITE_FAULT_DURATION_S
+        return self._runner.forwarder.write_error if is_recent else ""
 
     def describe_job_fault(self, block: BlockId | None) -> str:
         """Return why a loaded block can take no job, or ""."""

@@ -1,6 +1,7 @@
 """A block: consecutive layers of a model, which one member runs."""
 
 import itertools
+import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
@@ -27,6 +28,7 @@ __all__ = ["Block", "BlockStep", "KvCache"]
 
 # The next positions of one sequence, and their payload. Unlike a segment of a pass, it may have any length.
 _Extension = tuple[Segment, bytes]
+_get_output_count = operator.itemgetter(2)
 
 
 class BlockStep(Struct, gc=False):
@@ -122,7 +124,7 @@ class Block:
             raise InvalidInputError("two steps of one batch have the same cache")
         payloads = [step.payload for step in steps]
         if total_row_count <= MAX_PASS_ROW_COUNT:
-            outputs = self._run_pass(b"".join(payloads), segments, is_encoded=True)
+            outputs = self._run_segments(b"".join(payloads), segments, is_encoded=True)
         else:
             outputs = self._extend_sequences(zip(segments, payloads, strict=True), len(steps), is_encoded=True)
         if self._head and samples:
@@ -131,6 +133,21 @@ class Block:
         if self.layout.routing_size_bytes:
             return list(map(self.layout.add_output_digests, outputs, (step.cache.routing_digests for step in steps)))
         return outputs
+
+    def run_matrix(
+        self, caches: Sequence[KvCache], row_counts: Sequence[int], rows: bytes, samplings: Iterable[Sampling]
+    ) -> bytes:
+        """Like `run_steps`, for steps that each lead to one token, with their inputs and outputs concatenated."""
+        if sum(row_counts) > MAX_PASS_ROW_COUNT or self.layout.routing_size_bytes or len(set(caches)) < len(caches):
+            offset, size_bytes = 0, self.layout.input_row_size_bytes
+            payloads = [rows[offset : (offset := offset + count * size_bytes)] for count in row_counts]
+            return b"".join(self.run_steps(list(map(BlockStep, caches, payloads, samplings))))
+        output_counts = [1] * len(caches) if self._head else row_counts
+        output_rows = self._run_pass(rows, list(zip(caches, row_counts, output_counts, strict=True)), is_encoded=True)
+        if self._head is None:
+            return output_rows.tobytes()
+        samples = [(sampling, cache.token_count - 1) for sampling, cache in zip(samplings, caches, strict=True)]
+        return b"".join(self._head.sample_rows(output_rows.tobytes(), samples))
 
     def compute_next_logits(self, steps: Sequence[BlockStep]) -> list[Array]:
         """Run steps of different requests through a last block, and return the logits of each step's final row."""
@@ -228,8 +245,8 @@ class Block:
     def _view_states(self, content: bytes) -> Array:
         return np.frombuffer(content, VALUE_DTYPE).reshape(-1, self.layout.hidden_size)
 
-    def _run_pass(self, payload: bytes, segments: Sequence[Segment], is_encoded: bool) -> list[bytes]:
-        """Return the states of each segment's output rows, as on the wire if `is_encoded` and otherwise as float32."""
+    def _run_pass(self, payload: bytes, segments: Sequence[Segment], is_encoded: bool) -> memoryview:
+        """Return the states of the output rows, as on the wire if `is_encoded` and otherwise as float32."""
         memory = self._executor.run_pass(
             payload if self._is_input_direct else self.embed_input(payload).tobytes(),
             segments,
@@ -238,15 +255,21 @@ class Block:
         offset, size_bytes = 0, self.layout.hidden_size * VALUE_SIZE_BYTES
         if is_encoded:
             offset, size_bytes = self._executor.encoded_offset, self.layout.output_state_size_bytes
-        return [memory[offset : (offset := offset + count * size_bytes)].tobytes() for _, _, count in segments]
+        return memory[offset : offset + sum(map(_get_output_count, segments)) * size_bytes]
+
+    def _run_segments(self, payload: bytes, segments: Sequence[Segment], is_encoded: bool) -> list[bytes]:
+        """Like `_run_pass`, by segment."""
+        rows, offset = self._run_pass(payload, segments, is_encoded), 0
+        size_bytes = len(rows) // (sum(map(_get_output_count, segments)) or 1)
+        return [rows[offset : (offset := offset + count * size_bytes)].tobytes() for _, _, count in segments]
 
     def _extend_sequences(
         self, extensions: Iterable[_Extension], sequence_count: int, is_encoded: bool = False
     ) -> list[bytes]:
-        """Like `_run_pass`, for any number of rows."""
+        """Like `_run_segments`, for any number of rows."""
         parts: list[list[bytes]] = [[] for _ in range(sequence_count)]
         for indices, payload, segments in self._plan_passes(extensions):
-            for index, output in zip(indices, self._run_pass(payload, segments, is_encoded), strict=True):
+            for index, output in zip(indices, self._run_segments(payload, segments, is_encoded), strict=True):
                 parts[index].append(output)
         return [b"".join(sequence_parts) for sequence_parts in parts]
 

@@ -163,11 +163,11 @@ class Executor:
         rotations = self._rotations  # This reference keeps the tables alive during the pass.
         if max_key_count > rotations[0]:
             rotations = self._rotations = self._extend_rotations(max_key_count)
+        for cache, row_count, _ in segments:  # After the pass, these objects have left the processor's caches.
+            cache.token_count += row_count
         output = self._program.run_pass(states, total_row_count, total_output_count, rotations[1], fields)
         if input_digests is not None:
             self._record_choices(output, segments, input_digests)
-        for cache, row_count, _ in segments:
-            cache.token_count += row_count
         return output
 
     def _extend_rotations(self, position_count: int) -> tuple[int, tuple[int, ...], list[Array]]:
@@ -186,7 +186,8 @@ class Executor:
         for cache, row_count, output_row_count in segments:
             rows = choices[:, start : start + row_count].copy()
             rows[-1, row_count - output_row_count :] = choices[-1, output_start : output_start + output_row_count]
-            extend_digests(cache.routing_digests, input_digests[start : start + row_count], rows, cache.token_count)
+            position = cache.token_count - row_count
+            extend_digests(cache.routing_digests, input_digests[start : start + row_count], rows, position)
             start, output_start = start + row_count, output_start + output_row_count
 
     def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
