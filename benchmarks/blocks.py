@@ -22,6 +22,7 @@ from shardex.manifest.schema import (
 )
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
 from shardex.model.execution.block import Block, BlockStep
+from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.layout import get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values
 from shardex.model.wire import encode_states
@@ -37,12 +38,13 @@ FORMATS = {"f32": VALUE_DTYPE, "bf16": BFLOAT16_DTYPE, "q8": Q8_DTYPE, "q4": Q4_
 
 
 def create_tensor(shape: tuple[int, ...], dtype: np.dtype) -> Array:
-    """Return a matrix that repeats one row, which takes no memory until a block copies it."""
+    """Return a matrix whose rows are windows of one random row, which takes no memory until a block copies it."""
     if len(shape) == 1:
         return np.ones(shape, VALUE_DTYPE)
-    row = np.random.default_rng().standard_normal((1, shape[1])) / shape[1]
+    step = GROUP_SIZE if dtype.names else 1
+    row = np.random.default_rng().standard_normal((1, shape[1] + step * (shape[0] - 1))) / shape[1] ** 0.5
     row = quantize_values(row, dtype) if dtype.names else row.astype(dtype)
-    return np.broadcast_to(row, (shape[0], row.shape[1]))
+    return np.lib.stride_tricks.sliding_window_view(row[0], shape[1] // step)
 
 
 def create_block(

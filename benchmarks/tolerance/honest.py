@@ -26,7 +26,7 @@ from benchmarks.tolerance.members import Member, create_members
 from benchmarks.tolerance.remote import CPU_FEATURES, start_remote_member
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
-from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE
+from shardex.model.arrays import REFERENCE_DTYPE
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 
@@ -54,12 +54,12 @@ class CountingBlock(Block):
 
     noisy_run_counts: list[int]
 
-    def compute_routed_states(self, job, router, dtype=VALUE_DTYPE, matmul=np.matmul):
-        if dtype == REFERENCE_DTYPE:
+    def compute_reference(self, states, matmul, *arguments):
+        if states.dtype == REFERENCE_DTYPE:
             self.noisy_run_counts.append(0)
         elif matmul is not np.matmul:
             self.noisy_run_counts[-1] += 1
-        return super().compute_routed_states(job, router, dtype, matmul)
+        return super().compute_reference(states, matmul, *arguments)
 
 
 def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequence[JobInput]) -> Tally:

@@ -2,12 +2,16 @@
 
 from pathlib import Path
 
+import msgspec
+import numpy as np
 import pytest
 from huggingface_hub import snapshot_download
 
+from benchmarks.tolerance.cancellation import create_block, judge_claims
 from benchmarks.tolerance.honest import measure_family
 from benchmarks.tolerance.inputs import FAMILIES, Model
 from shardex.audit import judge
+from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
 
 
@@ -33,8 +37,30 @@ def test_judge_without_noisy_runs_convicts_honest_members(standin, monkeypatch):
     assert measure_family(standin, 3, "zero_update", comparison_count=100, seed=0).counts["convictions"] > 10
 
 
-def test_massive_activations_of_smollm2_convict_no_honest_member():
+@pytest.fixture(scope="module")
+def smollm2():
     patterns = ["*.json", "model.safetensors"]
-    model = Model(Path(snapshot_download("HuggingFaceTB/SmolLM2-135M-Instruct", allow_patterns=patterns)))
+    return Model(Path(snapshot_download("HuggingFaceTB/SmolLM2-135M-Instruct", allow_patterns=patterns)))
+
+
+def test_massive_activations_of_smollm2_convict_no_honest_member(smollm2):
     for block_index in (1, 2, 3):
-        assert measure_family(model, block_index, "natural", comparison_count=27, seed=0).counts["convictions"] == 0
+        assert measure_family(smollm2, block_index, "natural", comparison_count=27, seed=0).counts["convictions"] == 0
+
+
+def test_framing_by_a_state_that_cancels(smollm2):
+    """The file is from `python -m benchmarks.tolerance.cancellation MODEL --seeds 4 --job-count 4 --output FILE`."""
+    content = Path(__file__).with_name("cancelled-states.msgpack").read_bytes()
+    block, claims = create_block(smollm2, 2), msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]])
+    results = judge_claims(block, claims)
+    assert results["production_conviction_count"] == 0 < results["no_norm_test_conviction_count"]
+    assert all(verdict.has_unverified_token for verdict in judge.judge_jobs(block, claims))  # The sender is checked.
+
+
+@pytest.mark.parametrize("block_index", [0, 1])
+def test_natural_states_do_not_excuse_a_skipped_last_position(smollm2, block_index):
+    block = smollm2.blocks[block_index]
+    (job,) = smollm2.create_job_source(block_index, "natural", np.random.default_rng(3))(1)
+    (states,) = block.compute_states([job])
+    states[-1] = block.embed_input(job.payload)[-1]
+    assert judge.judge_jobs(block, [(job, block.encode_output(job, states))])[0].is_mismatch

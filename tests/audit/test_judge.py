@@ -12,11 +12,12 @@ from msgspec.structs import replace
 from benchmarks.tolerance.cheats import CHEATS
 from benchmarks.tolerance.inputs import search_zero_update
 from benchmarks.tolerance.members import ATTENTION_NAMES, TransformersBlock
-from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs, replay_job
+from shardex.audit.judge import BIAS_SIGNS, estimate_working_memory_bytes, judge_jobs, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.span import judge_span_states
 from shardex.model.admissibility import is_job_admissible
+from shardex.model.execution import layer
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
@@ -325,19 +326,31 @@ def test_version_1_evidence_allows_either_token_of_a_tie(model):
     assert not judge_jobs(case.block, claims, has_exact_tokens=False)[0].is_mismatch
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="conviction-takes-minutes: the reference runs the whole prompt 33 times"
-)
-def test_conviction_after_a_prompt_recomputes_it_only_a_few_times(model, monkeypatch):
-    rows = np.random.default_rng(0).standard_normal((64, model[0].architecture.hidden_size))
-    case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
-    compute_reference, position_counts = Block.compute_reference, []
+def count_attention_queries(monkeypatch, case):
+    """Return the queries, over all layers and runs, with which the reference convicts a last block of a skip."""
+    attend, query_counts = layer.attend, []
 
-    def count_positions(block, states, *arguments):
-        position_counts.append(len(states))
-        return compute_reference(block, states, *arguments)
+    def count_queries(queries, *arguments):
+        query_counts.append(queries.shape[2])
+        return attend(queries, *arguments)
 
-    monkeypatch.setattr(Block, "compute_reference", count_positions)
-    if not case.judge(case.block.encode_output(case.job, rows[-1:].astype(np.float32))).is_mismatch:
+    monkeypatch.setattr(layer, "attend", count_queries)
+    if not case.judge(case.block.encode_output(case.job, case.block.embed_input(case.job.payload)[-1:])).is_mismatch:
         pytest.fail("the skipped block was not a mismatch")
-    assert sum(position_counts) <= 4 * len(rows)
+    return sum(query_counts)
+
+
+def test_conviction_computes_the_last_layer_only_for_the_wrong_position(model, monkeypatch):
+    rows = np.random.default_rng(0).standard_normal((600, 128))
+    case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
+    assert count_attention_queries(monkeypatch, case) == 1 + len(BIAS_SIGNS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="conviction-takes-minutes: inner layers run the whole prompt 33 times"
+)
+def test_conviction_after_a_prompt_recomputes_it_only_a_few_times(tmp_path, monkeypatch):
+    write_standin(tmp_path, "small", 0)
+    model, rows = open_model(tmp_path, 4), np.random.default_rng(0).standard_normal((64, 256))
+    case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
+    assert count_attention_queries(monkeypatch, case) <= 15 * len(rows)

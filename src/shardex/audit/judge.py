@@ -10,8 +10,8 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 from blake3 import blake3
-from msgspec.structs import replace
 
+from shardex.audit.conditioning import SKETCH_SIZE, NormSketches
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim, read_routing_claim
 from shardex.audit.score import compute_token_scores
@@ -26,6 +26,7 @@ from shardex.model.execution.head import MAX_BATCH_ROW_COUNT
 from shardex.model.execution.layer import MAX_TILE_ROW_COUNT
 from shardex.model.execution.matrix import MAX_SLICE_WEIGHT_COUNT
 from shardex.model.execution.routing import Router
+from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, list_row_sizes_bytes
 from shardex.model.kernels.program import pad_to_panels
 from shardex.model.layout import compute_kv_size_bytes, compute_loaded_size_bytes
@@ -111,6 +112,10 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     position_size = (
         4 * state_size + 2 * architecture.kv_head_count * architecture.head_size + 192 * architecture.head_count
     )
+    norm_count = 4 + FAMILIES[architecture.family].has_head_norms * (
+        architecture.head_count + architecture.kv_head_count
+    )
+    position_size += (entry.stop_layer - entry.start_layer) * norm_count * SKETCH_SIZE // 2  # In float32.
     tile_size = min(position_count, MAX_TILE_ROW_COUNT) * (5 * mlp_size + 6 * state_size)
     weight_slice_size = min(MAX_SLICE_WEIGHT_COUNT + 64 * mlp_size, state_size * mlp_size)
     reference_size = position_count * position_size + tile_size + 2 * weight_slice_size
@@ -168,27 +173,31 @@ def _judge_job(
     elif not np.isfinite(replayed).all():
         return Verdict(False, True, max_score, "the block's weights overflow float32 on this input")
     else:
-        # One token convicts, and it depends only on earlier positions, so a short prefix is tried first.
-        prefix_length = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE))) + 1
+        # One token convicts. It needs no later position, and no other output of the last layer, so it is tried first.
+        row = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE)))
         routing = read_routing_claim(block.layout, job, prefix, output)
-        verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length], routing, on_suspicion)
-        if not verdict.is_mismatch and prefix_length < len(claimed):
-            verdict = _judge_adaptively(block, job, claimed, inputs, routing, on_suspicion)
+        verdict = _judge_adaptively(block, job, claimed[: row + 1], row, routing, on_suspicion)
+        if not verdict.is_mismatch and len(claimed) > 1:
+            verdict = _judge_adaptively(block, job, claimed, 0, routing, on_suspicion)
     return verdict if verdict.is_mismatch else _check_tokens(block, job, output, has_exact_tokens) or verdict
 
 
 def _judge_adaptively(
-    block: Block, job: JobInput, claimed: Array, inputs: Array, routing: RoutingClaim, on_suspicion: SuspicionCallback
+    block: Block, job: JobInput, claimed: Array, first_row: int, routing: RoutingClaim, on_suspicion: SuspicionCallback
 ) -> Verdict:
-    """Judge the first `len(claimed)` output rows against a float64 reference and noisy float32 runs."""
-    contract = block.manifest.contract
-    first_position = block.layout.get_first_output_position(job)
+    """Judge the output rows from `first_row` to `len(claimed)` against a float64 reference and noisy float32 runs."""
+    contract, claimed = block.manifest.contract, claimed[first_row:]
+    first_position = block.layout.get_first_output_position(job) + first_row
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
-    prefix_job, router = replace(job, payload=payload), ClaimedRouter(routing, block.layout.start_layer)
-    reference = block.compute_routed_states(prefix_job, router, REFERENCE_DTYPE)
+    states, router = block.embed_input(payload), ClaimedRouter(routing, block.layout.start_layer)
+    inputs = states[first_position:]
+    sketches = NormSketches(seed := blake3(payload).digest(), len(states))
+    reference = block.compute_reference(
+        states.astype(REFERENCE_DTYPE), np.matmul, router, first_position, sketches.record_reference
+    )
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)
-    drift = Drift(contract.drift_bound, blake3(payload).digest())
+    drift = Drift(contract.drift_bound, seed)
     for run_index, bias_sign in enumerate(BIAS_SIGNS):
         if not find_outliers(scores, tolerances).any():
             break  # Tolerances only grow, so further runs cannot convict.
@@ -196,10 +205,12 @@ def _judge_adaptively(
             on_suspicion(job)
         # Noisy runs are not rounded to int16: the allowance would hide their error, but not all of a member's.
         noisy_router = PinnedRouter(router)
-        noisy = block.compute_routed_states(prefix_job, noisy_router, matmul=NoisyMatmul(drift, bias_sign))
+        matmul = NoisyMatmul(drift, bias_sign)
+        noisy = block.compute_reference(states, matmul, noisy_router, first_position, sketches.create_observer())
+        decided_count = sketches.count_stable_positions()
         if routing.digests:
-            decided_count = router.count_decided_positions(noisy_router, TOLERANCE_FACTOR)
-            tolerances[max(0, decided_count - first_position) :] = np.inf
+            decided_count = min(decided_count, router.count_decided_positions(noisy_router, TOLERANCE_FACTOR))
+        tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
     return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
 

@@ -14,7 +14,7 @@ from shardex.model.arrays import Array
 from shardex.model.checkpoints.checkpoint import Checkpoint, StoredTensor, map_tensors
 from shardex.model.checkpoints.packed_file import Extent
 from shardex.model.checkpoints.safetensors_format import VALUE_DTYPES
-from shardex.model.execution.layer import apply_layer
+from shardex.model.execution.layer import ReferenceRun, apply_layer
 from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import WeightLoader
 from shardex.model.families import FAMILIES
@@ -88,7 +88,7 @@ def _apply_stored_layer(checkpoint: Checkpoint, layer_index: int, states: Array)
     architecture, layers = checkpoint.config.architecture, range(layer_index, layer_index + 1)
     tensors = map_tensors(checkpoint, get_tensor_shapes(architecture, layers))
     loader = WeightLoader(architecture, layers, tensors, 0.0, lambda _: None, os.cpu_count() or 1)
-    apply_layer(architecture, loader.load_layer(layer_index), states, np.matmul, Router(), is_kv_int16=False)
+    apply_layer(ReferenceRun(architecture, False, np.matmul, Router()), loader.load_layer(layer_index), states)
 
 
 def _compute_rms(rows: Array) -> Array:

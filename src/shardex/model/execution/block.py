@@ -14,7 +14,7 @@ from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unc
 from shardex.model.execution.executor import MAX_PASS_ROW_COUNT, Executor, Segment
 from shardex.model.execution.head import Head
 from shardex.model.execution.kv_cache import KvCache
-from shardex.model.execution.layer import apply_layer
+from shardex.model.execution.layer import NormObserver, ReferenceRun, apply_layer, ignore_norm
 from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import WeightLoader
 from shardex.model.families import FAMILIES
@@ -194,15 +194,23 @@ class Block:
         self, job: JobInput, router: Router, dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul = np.matmul
     ) -> Array:
         """Return the reference states of a job's output rows, with the experts that `router` selects."""
-        states = self.compute_reference(self.embed_input(job.payload).astype(dtype), matmul, router)
-        return states[self.layout.get_first_output_position(job) :]
+        states = self.embed_input(job.payload).astype(dtype)
+        return self.compute_reference(states, matmul, router, self.layout.get_first_output_position(job))
 
-    def compute_reference(self, states: Array, matmul: Matmul, router: Router | None = None) -> Array:
-        """Return the reference implementation's output for the input states of one whole sequence."""
-        states, architecture, contract = states.copy(), self.manifest.architecture, self.manifest.contract
+    def compute_reference(
+        self,
+        states: Array,
+        matmul: Matmul,
+        router: Router | None = None,
+        first_position: int = 0,
+        on_norm: NormObserver = ignore_norm,
+    ) -> Array:
+        """Return the reference implementation's output from `first_position` on, for the input of a whole sequence."""
+        states, is_kv_int16 = states.copy(), self.manifest.contract.is_kv_int16
+        run = ReferenceRun(self.manifest.architecture, is_kv_int16, matmul, router or Router(), on_norm)
         for weights in self._layers:
-            run_unchecked(apply_layer, architecture, weights, states, matmul, router or Router(), contract.is_kv_int16)
-        return states
+            run_unchecked(apply_layer, run, weights, states, first_position if weights is self._layers[-1] else 0)
+        return states[first_position:]
 
     def get_head(self) -> Head:
         if self._head is None:

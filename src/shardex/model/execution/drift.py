@@ -1,13 +1,12 @@
 """Simulated floating-point drift: a relative error of a given size in the elements of matrix products."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 from blake3 import blake3
 
 from shardex.model.arrays import Array
-
-_SEED_SIZE_BYTES = 32
 
 
 class Drift:
@@ -17,10 +16,6 @@ class Drift:
         self.relative_error = relative_error
         self._stream = blake3(seed, derive_key_context="shardex drift 1")
         self._offset_bytes = 0
-
-    def fork_stream(self) -> "Drift":
-        """Return an independent source, which is determined by this one's state."""
-        return Drift(self.relative_error, self._draw_bytes(_SEED_SIZE_BYTES))
 
     def draw_factors(self, shape: tuple[int, ...]) -> Array:
         """Return float32 values that are `1 + relative_error` or `1 - relative_error`, independently."""
@@ -60,12 +55,12 @@ class NoisyMatmul:
         self.drift = drift
         self._bias_sign = bias_sign
 
-    def fork_stream(self) -> "NoisyMatmul":
-        """Return a copy with independent errors, for another thread."""
-        return NoisyMatmul(self.drift.fork_stream(), self._bias_sign)
+    def __call__(self, left: Array, right: Array) -> Array:
+        return self.apply_product(left, lambda operand: operand @ right)
 
-    def __call__(self, left: Array, right: Array, out: Array | None = None) -> Array:
-        product: Array = np.matmul(left * self.drift.draw_factors(left.shape), right, out)
+    def apply_product(self, left: Array, multiply: Callable[[Array], Array]) -> Array:
+        """Like a call, with `multiply` in place of the product with `right`."""
+        product = multiply(left * self.drift.draw_factors(left.shape))
         product *= self.drift.draw_factors(product.shape)
         if self._bias_sign:
             product *= 1 + self._bias_sign * self.drift.relative_error

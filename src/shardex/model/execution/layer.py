@@ -1,10 +1,11 @@
 """The reference implementation of a decoder layer, in plain NumPy. Only its results can convict.
 
-The precision follows the dtype of the states, and the judge's noise comes from the `matmul` argument.
+The precision follows the dtype of the states, and the judge's noise comes from the run's `matmul`.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,50 +21,65 @@ from shardex.model.families import FAMILIES
 
 MAX_TILE_ROW_COUNT = 512  # Bounds the temporary arrays.
 
+# Receives the result of a norm, with positions on the second last axis, its gains and those positions.
+NormObserver = Callable[[Array, Array, slice], None]
 
-def apply_layer(
-    architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul, router: Router, is_kv_int16: bool
-) -> None:
-    """Replace the states of one whole sequence with the layer's output."""
-    epsilon = architecture.rms_norm_epsilon
 
-    def add_update(rows: Array, update: Array, gains_index: int) -> None:
-        rows += _normalize_rows(update, weights.output_gains[gains_index], epsilon) if weights.output_gains else update
+def ignore_norm(_rows: Array, _gains: Array, _positions: slice) -> None:
+    pass
 
-    keys_and_values = np.empty((2, architecture.kv_head_count, 1, len(states), architecture.head_size), states.dtype)
-    flips = None
-    if is_kv_int16 and isinstance(matmul, NoisyMatmul):
-        flips = FlipNoise(matmul.drift, architecture.kv_head_count, len(states), architecture.head_size)
-    for tile in _iterate_tiles(states):
-        normalized = _normalize_rows(states[tile], weights.attention_gains, epsilon)
-        cache = keys_and_values[..., : tile.stop, :]
-        context = _compute_context(architecture, weights, normalized, cache, matmul, is_kv_int16, flips)
-        add_update(states[tile], weights.output.multiply_rows(context, matmul), 0)
+
+class ReferenceRun(NamedTuple):
+    """What all layers of one run over one sequence share."""
+
+    architecture: Architecture
+    is_kv_int16: bool
+    matmul: Matmul
+    router: Router
+    on_norm: NormObserver = ignore_norm
+
+    def normalize_rows(self, rows: Array, gains: Array, positions: slice) -> Array:
+        mean_squares = np.vecdot(rows, rows) / len(gains)
+        normalized: Array = rows / np.sqrt(mean_squares + self.architecture.rms_norm_epsilon)[..., None] * gains
+        self.on_norm(normalized, gains, positions)
+        return normalized
+
+
+def apply_layer(run: ReferenceRun, weights: LayerWeights, states: Array, first_position: int = 0) -> None:
+    """Replace the states of one whole sequence with the layer's output, at least from `first_position` on."""
+    architecture, matmul, attention = run.architecture, run.matmul, _Attention(run, weights, states)
+    first_position = 0 if architecture.experts else min(first_position, len(states))  # A router sees all positions.
+
+    def add_update(tile: slice, update: Array, gains_index: int) -> None:
+        gains = weights.output_gains
+        states[tile] += run.normalize_rows(update, gains[gains_index], tile) if gains else update
+
+    for tile in _iterate_tiles(0, first_position):
+        attention.append_rows(run.normalize_rows(states[tile], weights.attention_gains, tile), tile)
+    for tile in _iterate_tiles(first_position, len(states)):
+        normalized = run.normalize_rows(states[tile], weights.attention_gains, tile)
+        attention.append_rows(normalized, tile)
+        add_update(tile, weights.output.multiply_rows(attention.compute_context(normalized, tile), matmul), 0)
     if weights.router and (experts := architecture.experts):
-        normalized = _normalize_rows(states, weights.mlp_gains, epsilon)
+        normalized = run.normalize_rows(states, weights.mlp_gains, slice(None))
         logits = weights.router.multiply_rows(normalized, matmul)
-        choices = router.route_layer(logits, experts)
+        choices = run.router.route_layer(logits, experts)
         shares = np.exp(logits - logits.max(1, keepdims=True))
         shares /= (np.take_along_axis(shares, choices, 1) if experts.is_normalized else shares).sum(1, keepdims=True)
         update = np.zeros_like(states)
         for index, mlp in enumerate(weights.mlps):
             routed_rows = np.flatnonzero((choices == index).any(1))
-            for rows in (routed_rows[tile] for tile in _iterate_tiles(routed_rows)):
+            for rows in (routed_rows[tile] for tile in _iterate_tiles(0, len(routed_rows))):
                 update[rows] += shares[rows, index, None] * _compute_mlp(architecture, mlp, normalized[rows], matmul)
-        add_update(states, update, 1)
+        add_update(slice(None), update, 1)
     else:
-        for tile in _iterate_tiles(states):
-            normalized = _normalize_rows(states[tile], weights.mlp_gains, epsilon)
-            add_update(states[tile], _compute_mlp(architecture, weights.mlps[0], normalized, matmul), 1)
+        for tile in _iterate_tiles(first_position, len(states)):
+            normalized = run.normalize_rows(states[tile], weights.mlp_gains, tile)
+            add_update(tile, _compute_mlp(architecture, weights.mlps[0], normalized, matmul), 1)
 
 
-def _iterate_tiles(rows: Array) -> Iterator[slice]:
-    return (slice(start, start + MAX_TILE_ROW_COUNT) for start in range(0, len(rows), MAX_TILE_ROW_COUNT))
-
-
-def _normalize_rows(rows: Array, gains: Array, epsilon: float) -> Array:
-    normalized: Array = rows / np.sqrt(np.vecdot(rows, rows) / len(gains) + epsilon)[..., None] * gains
-    return normalized
+def _iterate_tiles(start: int, stop: int) -> Iterator[slice]:
+    return (slice(index, min(index + MAX_TILE_ROW_COUNT, stop)) for index in range(start, stop, MAX_TILE_ROW_COUNT))
 
 
 def _compute_mlp(architecture: Architecture, weights: MlpWeights, rows: Array, matmul: Matmul) -> Array:
@@ -75,43 +91,53 @@ def _compute_mlp(architecture: Architecture, weights: MlpWeights, rows: Array, m
     return weights.down.multiply_rows(gate / (1 + np.exp(-exponent)) * up, matmul)
 
 
-def _compute_context(
-    architecture: Architecture,
-    weights: LayerWeights,
-    rows: Array,
-    keys_and_values: Array,
-    matmul: Matmul,
-    is_kv_int16: bool,
-    flips: FlipNoise | None,
-) -> Array:
-    """`rows` are the last positions of `keys_and_values`, which this call fills."""
-    keys, values = keys_and_values
-    stop = keys.shape[2]
-    positions = slice(stop - len(rows), stop)
+class _Attention:
+    """One layer's attention over one sequence. Heads have the axes (KV head, query head, position, channel)."""
 
-    def split_heads(matrix: Array) -> Array:
-        return matrix.reshape(len(rows), architecture.kv_head_count, -1, architecture.head_size).transpose(1, 2, 0, 3)
+    def __init__(self, run: ReferenceRun, weights: LayerWeights, states: Array) -> None:
+        self._run, self._weights, architecture = run, weights, run.architecture
+        kv_head_count, position_count, head_size = architecture.kv_head_count, len(states), architecture.head_size
+        self._keys, self._values = np.empty((2, kv_head_count, 1, position_count, head_size), states.dtype)
+        window = architecture.get_window(weights.layer_index)
+        self._window_length = window.length if window else 0
+        self._rotations = get_rotation_table(architecture, states.dtype, window).get_rotations(position_count)
+        self._flips = None
+        if run.is_kv_int16 and isinstance(run.matmul, NoisyMatmul):
+            self._flips = FlipNoise(run.matmul.drift, kv_head_count, position_count, head_size)
 
-    def rotate_heads(heads: Array) -> Array:
-        size = architecture.rotary_size
+    def append_rows(self, rows: Array, positions: slice) -> None:
+        """Store the keys and values of the normalized `rows`."""
+        keys, values = self._keys[:, :, positions], self._values[:, :, positions]
+        keys[:] = self._rotate_heads(self._project_rows(rows, 1, positions), positions)
+        values[:] = self._project_rows(rows, 2, positions)
+        if self._run.is_kv_int16:
+            key_steps, value_steps = round_heads(keys), round_heads(values)
+            if self._flips:
+                self._flips.perturb_heads(keys, values, key_steps, value_steps, positions)
+
+    def compute_context(self, rows: Array, positions: slice) -> Array:
+        """The positions up to the last of the normalized `rows` must have been appended."""
+        queries = self._rotate_heads(self._project_rows(rows, 0, positions), positions)
+        queries *= self._run.architecture.head_size**-0.5
+        keys, values = self._keys[:, :, : positions.stop].mT, self._values[:, :, : positions.stop]
+        context = np.empty((len(rows), self._weights.output.input_size), rows.dtype)
+        attend(queries, keys, values, self._split_heads(context), self._run.matmul, self._window_length, self._flips)
+        return context
+
+    def _project_rows(self, rows: Array, index: int, positions: slice) -> Array:
+        """Return the heads of the queries, the keys or the values, for an `index` of 0, 1 or 2."""
+        weights = self._weights
+        product = (weights.query, weights.key, weights.value)[index].multiply_rows(rows, self._run.matmul)
+        heads = self._split_heads(product + weights.qkv_biases[index] if weights.qkv_biases else product)
+        if index < len(weights.head_gains):
+            return self._run.normalize_rows(heads, weights.head_gains[index], positions)
+        return heads
+
+    def _split_heads(self, rows: Array) -> Array:
+        shape = len(rows), self._run.architecture.kv_head_count, -1, self._run.architecture.head_size
+        return rows.reshape(shape).transpose(1, 2, 0, 3)
+
+    def _rotate_heads(self, heads: Array, positions: slice) -> Array:
+        size, (cosines, sines) = self._run.architecture.rotary_size, self._rotations[positions].swapaxes(0, 1)
         real, imaginary, rest = heads[..., : size // 2], heads[..., size // 2 : size], heads[..., size:]
         return np.concatenate([real * cosines - imaginary * sines, imaginary * cosines + real * sines, rest], -1)
-
-    window = architecture.get_window(weights.layer_index)
-    rotations = get_rotation_table(architecture, rows.dtype, window).get_rotations(stop)
-    cosines, sines = rotations[positions].swapaxes(0, 1)
-    products = [matrix.multiply_rows(rows, matmul) for matrix in (weights.query, weights.key, weights.value)]
-    for index, biases in enumerate(weights.qkv_biases):
-        products[index] += biases
-    heads = list(map(split_heads, products))
-    for index, gains in enumerate(weights.head_gains):
-        heads[index][:] = _normalize_rows(heads[index], gains, architecture.rms_norm_epsilon)
-    queries = rotate_heads(heads[0]) * architecture.head_size**-0.5
-    keys[:, :, positions], values[:, :, positions] = rotate_heads(heads[1]), heads[2]
-    if is_kv_int16:
-        steps = round_heads(keys_and_values[..., positions, :])
-        if flips:
-            flips.perturb_heads(keys[:, :, positions], values[:, :, positions], steps[0], steps[1], positions)
-    context = np.empty((len(rows), weights.output.input_size), rows.dtype)
-    attend(queries, keys.swapaxes(2, 3), values, split_heads(context), matmul, window.length if window else 0, flips)
-    return context

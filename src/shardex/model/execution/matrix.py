@@ -8,7 +8,8 @@ import numpy as np
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul, run_unchecked
 from shardex.model.execution.drift import NoisyMatmul
 from shardex.model.kernels import program
-from shardex.model.kernels.program import GROUP_SIZE, PANEL_WIDTH, pad_to_panels
+from shardex.model.kernels.launch import Program
+from shardex.model.kernels.program import GROUP_SIZE, PANEL_WIDTH, Operation, pad_to_panels
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, widen_values
 
 _FORMAT_IDS: dict[np.dtype[np.generic], int] = {
@@ -20,7 +21,8 @@ _FORMAT_IDS: dict[np.dtype[np.generic], int] = {
 }
 MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
 MAX_SERIAL_SLICE_COUNT = 16  # The reference product of a larger matrix uses threads.
-MAX_REFERENCE_THREAD_COUNT = 8  # Each holds two copies of the inputs.
+MAX_REFERENCE_THREAD_COUNT = 8  # Each holds one widened slice.
+_MAX_KERNEL_ROW_COUNT = 256  # So that a product fits in the workspace of a block's pass.
 
 
 def iterate_row_slices(row_count: int, input_size: int) -> Iterator[slice]:
@@ -77,25 +79,49 @@ class Matrix:
         return widen_values(groups)
 
     def multiply_rows(self, inputs: Array, matmul: Matmul) -> Array:
-        """Return the reference product, in the dtype of `inputs`. It widens one slice of the weights at a time."""
+        """Return the reference product, in the dtype of `inputs`.
+
+        A noisy run multiplies in the compiled kernels, which are several times faster. It is scored against the
+        float64 reference, so a defect in them would raise a tolerance and could not convict.
+        """
+        if isinstance(matmul, NoisyMatmul):
+            product = matmul.apply_product(inputs, self._multiply_in_kernels)
+        else:
+            product = self._multiply_slices(inputs, matmul)
+        if self.drift_factors is not None:
+            product *= self.drift_factors
+        return product[:, : self.output_size]
+
+    def _multiply_in_kernels(self, inputs: Array) -> Array:
+        product = np.empty((len(inputs), pad_to_panels(self.output_size)), VALUE_DTYPE)
+        max_row_count, stride = min(len(inputs), _MAX_KERNEL_ROW_COUNT), product.strides[0]
+        target = VALUE_DTYPE.itemsize * pad_to_panels(max_row_count * self.input_size)
+        sizes = self.input_size, self.output_size, stride
+        operation = Operation(program.MULTIPLY, 0, target, *sizes, self.address, self.format_id)
+        kernels = Program([operation], self, target + max_row_count * stride, 0.0, self.thread_count)
+        for start in range(0, len(inputs), max_row_count):
+            rows = np.ascontiguousarray(inputs[start : start + max_row_count], VALUE_DTYPE)
+            memory = kernels.run_pass(rows.data.cast("B"), len(rows), len(rows))
+            product[start : start + len(rows)] = np.ndarray((len(rows), product.shape[1]), VALUE_DTYPE, memory, target)
+        return product
+
+    def _multiply_slices(self, inputs: Array, matmul: Matmul) -> Array:
+        """Widen one slice of the weights at a time."""
         product = np.empty((len(inputs), pad_to_panels(self.output_size)), inputs.dtype)
         product_panels = product.reshape(len(inputs), -1, PANEL_WIDTH).transpose(1, 0, 2)
         row_slices = list(iterate_row_slices(product.shape[1], self.input_size))
 
-        def multiply_slice(rows: slice, slice_matmul: Matmul) -> None:
+        def multiply_slice(rows: slice) -> None:
             panels = slice(rows.start // PANEL_WIDTH, rows.stop // PANEL_WIDTH)
-            slice_matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
+            matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
 
         if len(row_slices) <= MAX_SERIAL_SLICE_COUNT:
             for rows in row_slices:
-                multiply_slice(rows, matmul)
+                multiply_slice(rows)
         else:
-            matmuls = [matmul.fork_stream() if isinstance(matmul, NoisyMatmul) else matmul for _ in row_slices]
             with ThreadPoolExecutor(min(self.thread_count, MAX_REFERENCE_THREAD_COUNT), "reference") as pool:
-                list(pool.map(lambda rows, each: run_unchecked(multiply_slice, rows, each), row_slices, matmuls))
-        if self.drift_factors is not None:
-            product *= self.drift_factors
-        return product[:, : self.output_size]
+                list(pool.map(lambda rows: run_unchecked(multiply_slice, rows), row_slices))
+        return product
 
     def _read_panels(self, panels: slice, dtype: np.dtype[np.generic]) -> Array:
         """Return an array of shape (panel, channel, column)."""
