@@ -1,6 +1,7 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import socket
 import ssl
 from pathlib import Path
@@ -152,6 +153,14 @@ async def test_request_waits_until_its_partition_is_taken_over(monkeypatch, regi
         await registry.refresh()
         assert (await response)["choices"][0]["token_ids"] == [500, 500]
         assert len(successor.engine.requests) == 3
+
+
+async def test_refusal_is_temporary_if_the_takeover_ends_before_it_is_reported(remote, client):
+    remote.engine.is_changing_owner = mock.Mock(side_effect=itertools.chain([True], itertools.repeat(False)))
+    remote.engine.scripts = [[UnavailableError("no member")]]
+    await client.post_json(PATH, BODY)
+    assert len(remote.engine.requests) == 2
+    assert remote.engine.is_changing_owner.call_count == 2  # Once before each try.
 
 
 async def test_request_gets_429_only_if_every_scheduler_is_full(schedulers):

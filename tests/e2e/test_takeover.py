@@ -4,9 +4,11 @@ import asyncio
 import os
 import signal
 
+import psutil
 import pytest
+from msgspec.structs import replace
 
-from shardex.cluster.api_client import ApiClient
+from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.trust.identity import Role
 from tests.support import run_shardex, wait_until
 
@@ -95,6 +97,24 @@ async def test_streams_finish_at_their_scheduler_when_their_partition_moves(clus
             await wait_until(is_restored)
             has_returned = True
         await complete_all_models(client)
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="stream-needs-its-scheduler: a former one has no spare holder")
+async def test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved(start_cluster):
+    cluster = await start_cluster(member_count=8, gateway_count=2, node_settings={"drafting": "off"})
+    registry, body = cluster.registry, {**BODY, "model": MODEL_NAMES[0], "max_tokens": 4000, "ignore_eos": True}
+    ((key, partition),) = registry.partitions.rows.items()
+    (successor,) = [node for node in cluster.list_nodes(Role.GATEWAY) if node.id != partition.scheduler_id]
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        events = client.stream_events(PATH, body)
+        await anext(events)
+        await registry.partitions.put(key, replace(partition, scheduler_id=successor.id))
+        processes = [psutil.Process(node.pid) for node in cluster.list_nodes(Role.MEMBER)]
+        cpu_times_s = {process: process.cpu_times().user for process in processes}
+        for _ in range(1000):
+            await anext(events)
+        max(processes, key=lambda process: process.cpu_times().user - cpu_times_s[process]).kill()
+        assert "shardex" in [event async for event in events][-1]
 
 
 async def test_removed_gateway_leaves_no_outage(cluster):

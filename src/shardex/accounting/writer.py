@@ -9,8 +9,6 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
-from blake3 import blake3
-
 from shardex.accounting import layout
 from shardex.accounting.adoption import AdoptionHook, Suspect, adopt_writer, limit_checks
 from shardex.accounting.allowances import Allowances, Reservation
@@ -32,7 +30,7 @@ from shardex.errors import (
 )
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.records import RequestRecord, Resolution
-from shardex.ledger.request_id import create_request_id, parse_request_id
+from shardex.ledger.request_id import compute_writer_id, create_request_id, parse_request_id
 from shardex.ledger.views import Standing
 from shardex.store.interface import Selector, Store
 from shardex.tasks import retry_until_available, run_periodically, run_together, wait_for_event
@@ -83,10 +81,6 @@ class _QueuedRequest:
             self.future.set_exception(error)
 
 
-def _compute_writer_id(gateway_id: str) -> str:
-    return blake3(gateway_id.encode()).hexdigest(8)
-
-
 class LedgerWriter:
     """Appends one gateway's records to its log.
 
@@ -101,7 +95,7 @@ class LedgerWriter:
         on_adopted: Callable[[list[OpenCheck]], None],
         on_fenced: Callable[[], None],
     ) -> None:
-        self.writer_id = _compute_writer_id(gateway_id)
+        self.writer_id = compute_writer_id(gateway_id)
         # Receives the checks that an adoption is about to move. An UnavailableError postpones the adoption.
         self.prepare_adoption: AdoptionHook = lambda _: asyncio.sleep(0)
         self._store = store
@@ -244,7 +238,7 @@ class LedgerWriter:
 
     def set_silent_gateways(self, gateway_ids: Iterable[str]) -> None:
         """Adopt the logs of these gateways sooner."""
-        self._ring.silent_ids = set(map(_compute_writer_id, gateway_ids))
+        self._ring.silent_ids = set(map(compute_writer_id, gateway_ids))
 
     def get_failure_duration_s(self) -> float:
         return self._appender.get_failure_duration_s()

@@ -4,6 +4,8 @@ import re
 import secrets
 from typing import NamedTuple
 
+from blake3 import blake3
+
 from shardex.errors import NotFoundError
 
 _PATTERN = re.compile(r"(?:[a-z]{1,16}-)?(([0-9a-f]{16})([0-9a-f]{10})([0-9a-f]{12})[0-9a-f]{16})")
@@ -14,6 +16,10 @@ class ParsedRequestId(NamedTuple):
     writer_id: str
     sequence: int  # The record is in a later batch than this one.
     created_at_ms: int  # Unix time, by the writer's clock.
+
+
+def compute_writer_id(gateway_id: str) -> str:
+    return blake3(gateway_id.encode()).hexdigest(8)
 
 
 def create_request_id(writer_id: str, sequence: int, created_at_s: float) -> str:

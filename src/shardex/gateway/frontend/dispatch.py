@@ -150,10 +150,11 @@ class Dispatcher:
     async def _try_locally(
         self, manifest: VerifiedManifest, serve_locally: LocalServer
     ) -> web.StreamResponse | Refusal:
+        was_moving = self._engine.is_changing_owner(manifest)  # The move may end before the refusal is recorded.
         try:
             return await serve_locally()
         except (UnavailableError, OversizedRequestError) as error:
-            is_moving = isinstance(error, UnavailableError) and self._engine.is_changing_owner(manifest)
+            is_moving = isinstance(error, UnavailableError) and (was_moving or self._engine.is_changing_owner(manifest))
             if isinstance(error, OverloadedError) and not is_moving:
                 self._engine.demand.add_refusal(manifest.manifest_id)
             return Refusal(classify_error(error).status, error.with_traceback(None), is_moving)

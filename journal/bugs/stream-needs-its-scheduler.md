@@ -1,0 +1,18 @@
+# A stream ends with its scheduler, or with a member once its partition has moved (open)
+
+**Found by** `tools/promise_check` after [partitions](../partitions.md) replaced cells. An `empty-disk` fault of one gateway ended two streams of the
+other's clients, and left 21 and 24 of their positions [unpaid](gateway-crash-mid-stream.md).
+
+**Cause.** A stream's state is only at its scheduler, and most streams are now forwarded, so each depends on two gateways. After a planned move, a member
+refuses the former scheduler's tickets. Its running jobs finish, but none can fail over.
+
+**Considered, not built.** A member could accept a former scheduler's retries. It would then have two schedulers, which the epochs and the audit
+window exist to prevent. Emptying a partition before it moves would stop a model that has only one for the length of its longest stream.
+
+**Mitigation.** Partitions move by load only from a busy gateway or to one with few members.
+
+**Remedy.** The front end must close the attempt at its last delivered token, and continue at another scheduler.
+
+**Tests.** The expected failure `test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved` in `tests/e2e/test_takeover.py`. The checks
+"a fault fails only the requests open on a lost gateway" and "each delivered position of each block is paid once" of `tools/promise_check` fail when a fault hits such a stream.
+The fault driver's credit checker exempts a crashed scheduler's streams from its lower bound, as it did a crashed gateway's own clients.
