@@ -42,7 +42,35 @@ cannot. Both ends of the missing edge get no jobs meanwhile, so staying away gai
 
 ## Measurements
 
-MEASUREMENTS
+**Simulation,** `python -m benchmarks.audit_policy` at b210676. It runs the production window and policy, with a model of the rows. `--moves` moves the only chain every 10 s and
+crashes its scheduler every 60 s.
+
+| Command | Moves, takeovers | Cheaters stopped | Most jobs past a skip's open check |
+|---|---|---|---|
+| `cheaters --moves --workload short --rate 100 --self-paid-stake --count 30` | 941, 139 | 600 of 600 | 399 |
+| `cheaters --moves --count 60` | 25,781, 4,242 | 1,320 of 1,320 | 49 |
+| `cheaters --faults --count 100` | 948, 923 | 2,200 of 2,200 | 67 |
+| `years --member-years 100` | 1,887, 1,787 | no cheater, and no suspension | |
+
+None had a violation. In `years`, windows refused 941 of 912,000 requests; a simulated request waits only 0.5 s after a takeover, and a real one 10 s.
+`tests/audit/test_simulation.py` shows that the bound fails without claims, and that honest members get span checks without the third result of a fetch.
+
+The simulator again requires at most 400 jobs from a cheater's first detectable skip. That count ends if a dispute readmits the cheater, and a skip within a span's tolerance
+on a withheld edge is not detectable. Without the first exception, a pair with a self-paid stake that continues reaches 454.
+
+The first `--moves` run let 23 of 60 withholding pairs escape. The simulator had dropped a gateway's saved edges at every crash, as if its disk were lost. Only the crashes among `--faults` do so now.
+
+One window is stricter than its shares were. With verdicts of 0.5 s at 100 `short` requests/s in a new co-op, `load --count 3` diverts 71% of routes, against 23% recorded with 12 gateways. It refuses none.
+
+**Takeover,** on real processes at f152bd7: one `tiny` chain without spare holders, three gateways, 8 long streams and 6 short requests in a closed loop, on 3 cores. No check became a span check or was excused.
+
+| The scheduler gets | First request served after |
+|---|---|
+| SIGKILL | 4.7, 4.7, 5.3 s |
+| SIGSTOP | 5.1, 6.5, 6.6 s |
+| SIGTERM | 0.5, 0.7, 0.7 s |
+
+Nearly all of a crash's delay is the ledger's adoption timeout of 4 s. Placement knows of a closed connection after 1 s, so adoption could start then.
 
 ## What is left
 
