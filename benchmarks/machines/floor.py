@@ -24,7 +24,7 @@ DURATION_S = 4.0
 
 def measure_costs_ms(directory: Path, barrier) -> tuple[float, float]:
     """Return the CPU time of a mean prompt, and of a mean request's decode steps."""
-    manifest, tensors = open_model(directory, BLOCK_COUNT, "int16")
+    manifest, tensors = open_model(directory, BLOCK_COUNT, "int16", kv_dtype="int16")
     blocks, generator = [Block(manifest, index, tensors, 1e-6) for index in range(BLOCK_COUNT)], np.random.default_rng()
 
     def run_steps(streams: list[list], row_count: int) -> None:

@@ -78,5 +78,5 @@ def test_warm_up_leaves_the_streams_of_a_long_run_open(duration_s):
     positions, expected_positions = list_positions(warm_up, 0), list_positions(long_run, 600)
     assert len(positions) == len(warm_up) == pytest.approx(len(expected_positions), rel=0.1)
     assert np.mean(positions) == pytest.approx(np.mean(expected_positions), rel=0.05)
-    assert -20 <= warm_up[0].arrival_s <= warm_up[-1].arrival_s < 0
+    assert -40 <= warm_up[0].arrival_s <= warm_up[-1].arrival_s < 0
     assert len({each.seed for each in warm_up}) == len(warm_up)

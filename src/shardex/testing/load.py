@@ -29,6 +29,7 @@ MESSAGES_PER_S_PER_CLIENT = 14_000
 ANSWERS_PER_CHECKER = 200
 ACCOUNT_CREDIT = 10**11  # About 12 million `full` requests.
 EXPECTED_TOKEN_INTERVAL_S = 0.65 * TOKEN_DEADLINE_S  # Of a paced stream. It sizes the population of a steady start.
+NETWORK_FACTOR = 1.5  # The same for a stream whose network time dominates.
 _CONCURRENT_ACCOUNT_COUNT = 16
 
 
@@ -95,7 +96,9 @@ def run_benchmark(
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     client_count = client_count or min(core_count, _compute_client_count(arrivals))
     if is_steady:
-        intervals_s = [EXPECTED_TOKEN_INTERVAL_S + model.network_s_per_token for model in target.models]
+        intervals_s = [
+            max(EXPECTED_TOKEN_INTERVAL_S, NETWORK_FACTOR * model.network_s_per_token) for model in target.models
+        ]
         arrivals = [*create_warm_up(arrivals, duration_s, intervals_s, secrets.randbits(64)), *arrivals]
     with collect_samples(description) as samples:
         end_s = duration_s if is_steady else math.inf

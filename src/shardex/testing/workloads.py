@@ -21,7 +21,7 @@ BURST_VARIATION = 0.5  # Coefficient of variation of the rate from one burst int
 MIN_BURST_INTERVAL_S = 0.1
 MIN_BURST_ARRIVAL_COUNT = 10
 POPULARITY_INTERVAL_S = 30.0
-WARM_UP_DURATION_S = 20.0
+WARM_UP_DURATION_S = 40.0  # About a mean `full` stream, so that its prompts arrive no faster than those of the run.
 
 
 class Workload(NamedTuple):
@@ -110,7 +110,9 @@ def create_warm_up(
         for age_s in itertools.count(arrival.arrival_s + 0.001, duration_s):
             if age_s >= arrival.output_tokens * interval_s:
                 break
-            lead_s = age_s if age_s <= WARM_UP_DURATION_S else generator.uniform(0.001, WARM_UP_DURATION_S)
+            lead_s = age_s
+            if age_s > WARM_UP_DURATION_S:  # Few of the early arrivals are still open, so these replace them.
+                lead_s = generator.triangular(0.001, WARM_UP_DURATION_S, WARM_UP_DURATION_S)
             generated_count = int((age_s - lead_s) / interval_s)
             token_counts = arrival.prompt_tokens + generated_count, arrival.output_tokens - generated_count
             streams.append(Arrival(-lead_s, arrival.model_index, *token_counts, int(generator.integers(1 << 63))))
