@@ -164,6 +164,18 @@ async def test_long_stream_does_not_keep_the_prompts_of_released_jobs(tmp_path):
     assert await Spool(tmp_path, 1 << 30).read_edge(long_id, 1, len(expected)) == expected
 
 
+async def test_reused_file_has_only_its_new_ticket_also_after_a_restart(tmp_path):
+    spool, prompts = Spool(tmp_path, 1 << 30), {FIRST: b"a" * 300_000, SECOND: b"b" * 200_000}
+    for ticket_id, prompt in prompts.items():
+        spool.release_ticket(FIRST)
+        spool.reserve(ticket_id, len(prompt))
+        spool.append_parts([(ticket_id, 1, prompt)])
+    assert (len(list(tmp_path.iterdir())), get_disk_usage_bytes(tmp_path)) == (1, spool.used_bytes)
+    for reader in (spool, Spool(tmp_path, 1 << 30)):
+        assert reader.get_edge_size_bytes(FIRST, 1) == 0
+        assert await reader.read_edge(SECOND, 1, reader.get_edge_size_bytes(SECOND, 1)) == prompts[SECOND]
+
+
 def test_spools_that_share_a_disk_refuse_jobs_before_it_is_full(tmp_path, monkeypatch):
     def measure_disk_usage(_):
         used_bytes = sum(map(get_disk_usage_bytes, tmp_path.iterdir()))

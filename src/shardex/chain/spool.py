@@ -4,7 +4,8 @@ A segment file is FORMAT_HEADER, then one record per batch: a 4-byte size, the M
 their bytes. An extent with a negative size discards that many of its edge's last bytes.
 
 A shared segment stays until the last of its tickets is released. So a long job's leading large parts, such as its
-prompt, go to a private segment, which precedes all shared ones.
+prompt, go to a private segment, which precedes all shared ones. The file of a released one is emptied and used again,
+because creating a file can take longer than writing a prompt to it; see journal/frames.md.
 
 Nothing is synced, so most segments are deleted before they reach the disk. A killed process loses nothing. A power cut
 may lose or corrupt the tail, which the reader's digest check reveals.
@@ -35,6 +36,7 @@ MIN_FREE_DISK_BYTES = 1 << 30  # For other programs, and for what other spools o
 MIN_FREE_DISK_SHARE = 0.05  # Instead, if that is less.
 MIN_PRIVATE_RESERVATION_BYTES = 128 << 10
 MIN_PRIVATE_RECORD_SIZE_BYTES = 4 << 10
+MAX_SPARE_FILE_COUNT = 64
 _DISK_MEASUREMENT_INTERVAL_S = 1.0
 _PRIVATE_SUFFIX = ".private"
 _SIZE_FIELD_BYTES = 4
@@ -88,6 +90,7 @@ class Spool:
         self._descriptor = -1
         self._segment_number = 0
         self._private_ids: set[bytes] = set()  # The tickets that may still write to a private segment.
+        self._spare_paths: list[str] = []  # Of empty private segments.
         self._disk_limit_bytes, self._disk_measured_at_s = 0, -math.inf
         directory.mkdir(mode=0o700, exist_ok=True)
         for suffix in (_PRIVATE_SUFFIX, ""):
@@ -173,7 +176,8 @@ class Spool:
 
     def _append_private_record(self, entry: _Entry, parts: list[EdgePart]) -> None:
         if not entry.segments:
-            entry.segments.append(_Segment(self._create_path(_PRIVATE_SUFFIX), 0, ticket_count=1))
+            path = self._spare_paths.pop() if self._spare_paths else self._create_path(_PRIVATE_SUFFIX)
+            entry.segments.append(_Segment(path, 0, ticket_count=1))
         (segment,) = entry.segments
         try:
             descriptor = os.open(segment.path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
@@ -276,7 +280,12 @@ class Spool:
         if not segment.ticket_count and segment is not self._segment:
             self.used_bytes -= segment.size_bytes
             with contextlib.suppress(FileNotFoundError):
-                os.unlink(segment.path)
+                if segment.path.endswith(_PRIVATE_SUFFIX) and len(self._spare_paths) < MAX_SPARE_FILE_COUNT:
+                    # ext4 writes a truncated file to the disk at its next close, so that close must come now.
+                    os.close(os.open(segment.path, os.O_WRONLY | os.O_TRUNC))
+                    self._spare_paths.append(segment.path)
+                else:
+                    os.unlink(segment.path)
 
     def _load_segment(self, path: Path) -> None:
         """Index the records of a segment, up to the first that is malformed."""
