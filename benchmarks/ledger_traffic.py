@@ -184,6 +184,7 @@ class Population:
 class Load:
     def __init__(self, population, writers):
         self.acknowledged_credit = 0
+        self.request_ids, self.latencies_s = [], []  # Of the final records.
         self.is_stopped = False  # No further record is written.
         self._population, self._writers = population, writers
         self._tasks = set()
@@ -191,7 +192,8 @@ class Load:
     async def run(self, rate_per_s):
         loop = asyncio.get_running_loop()
         for arrival_s in itertools.accumulate(iter(lambda: random.expovariate(rate_per_s), None), initial=loop.time()):
-            await asyncio.sleep(arrival_s - loop.time())
+            if arrival_s > loop.time():
+                await asyncio.sleep(arrival_s - loop.time())
             self._tasks.add(task := asyncio.create_task(self._run_request(random.randrange(len(self._writers)))))
             task.add_done_callback(self._tasks.discard)
 
@@ -213,6 +215,8 @@ class Load:
             revision = await writer.commit(record, reservation)
             self.acknowledged_credit += record.added_credit
             counters["records"] += 1
+        self.request_ids.append(record.request_id)
+        self.latencies_s.append(time.time() - record.ended_at_s)
         await asyncio.sleep(CHECK_DURATION_S)
         for job in () if self.is_stopped else record.jobs:
             if job.disposition is Disposition.SCREEN:
@@ -243,6 +247,7 @@ def print_counters(duration_s):
 
 async def measure_traffic(options, cooperative):
     cooperative.memory = CountingStore()
+    cooperative.hosts = dict(itertools.islice(cooperative.hosts.items(), 2))  # A third copy would only take disk space.
     cooperative.connect_operator()
     population = Population(options.members, options.accounts, options.gateways)
     await population.write_checkpoint(cooperative.store)

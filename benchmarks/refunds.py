@@ -23,7 +23,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from benchmarks.ledger import JOB_CREDIT, JOBS_PER_REQUEST, get_cpu_s
+from benchmarks.ledger import get_cpu_s
 from benchmarks.settlement import start_process
 from shardex.accounting import layout, service
 from shardex.accounting.appender import LogAppender
@@ -52,6 +52,8 @@ PROCESS_COUNT = 4  # That generate the history, and then the load.
 BATCH_REQUEST_COUNT = 12
 SEGMENT_BATCH_COUNT = 320
 ROUND_SEGMENT_COUNT = 2
+JOBS_PER_REQUEST = 6
+JOB_CREDIT = 28
 HISTORY_WRITER_ID = "0" * 16
 CHEATER_COUNT = 180
 # A late cheater joins for the last 3% of the history. A steady one works at the mean rate throughout. A sparse one

@@ -185,7 +185,7 @@ async def _apply_logs(store: Store, state: LedgerState, snapshot: Snapshot) -> N
                     state.members[member_id].find_settlement_batch(closed.job_revision).credit -= closed.credit
                     state.accounts[closed.payer_id].refunded_credit += closed.credit
                     state.record_payment(member_id, closed.job_revision, closed.payer_id, -closed.credit)
-        state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+        state.apply_stored_batch(stored)
 
 
 async def _index_payers(store: Store, history: History, state: LedgerState, member_id: str, last_revision: int) -> None:

@@ -244,7 +244,7 @@ class LedgerReader:
             raise UnavailableError(f"settlement is {batch_count} batches behind; is a coordinator running?")
         async for stored in iterate_logs(self._store, dict(state.sequences), last_sequences):
             started_at_s = time.thread_time()
-            state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+            state.apply_stored_batch(stored)
             busy_s += time.thread_time() - started_at_s
             if stored.sequence % BATCHES_PER_YIELD == 0:
                 await asyncio.sleep(0)

@@ -122,7 +122,7 @@ class Settler:
         size_bytes, state.min_ended_at_s = 0, time.time()
         last_sequences = get_last_sequences(snapshot) if max_size_bytes else {}
         async for stored in iterate_logs(self._store, state.sequences, last_sequences):
-            state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+            state.apply_stored_batch(stored)
             size_bytes += len(stored.encoded)
             if size_bytes >= max_size_bytes:
                 break

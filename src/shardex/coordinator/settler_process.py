@@ -43,6 +43,7 @@ logger = logging.getLogger("shardex.coordinator.settler_process")  # `__name__` 
 RESTART_DELAY_S = 1.0
 REPORT_INTERVAL_S = 0.5
 MAX_REPORT_AGE_S = 3.0
+GC_ALLOCATION_COUNT = 200_000  # A checkpoint allocates a few lists per member, and none is in a cycle.
 CREDENTIALS_RELOAD_INTERVAL_S = 3600.0  # The parent renews the certificate.
 _METRIC_DESCRIPTIONS = {
     "settlement_leader": "1 if this coordinator settles and archives.",
@@ -138,6 +139,7 @@ def main() -> None:
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     configure_logging(settings.config.log_level, settings.config.role, settings.node_id)
     gc.freeze()
+    gc.set_threshold(GC_ALLOCATION_COUNT)
     uvloop.run(_run_settlement(settings.config, NodeDirectory(Path(settings.data_directory)), settings.node_id))
 
 

@@ -43,7 +43,7 @@ class AdoptedTickets:
 
     def apply_request(self, request: RequestRecord, writer_id: str, revision: int) -> None:
         """Apply a record that is no reversal."""
-        for job in request.jobs if self.entries else ():
+        for job in request.jobs:
             ticket_id, check_key = _get_check_key(writer_id, job.signed_receipt.receipt)
             if ticket := self.entries.get(ticket_id):
                 ticket.job = DisputedJob(job.credit, request.get_check_payer_id(), revision)

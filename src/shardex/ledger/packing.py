@@ -1,6 +1,6 @@
 """The stored form of a batch. It is most of what the store receives, and all of what the archive keeps.
 
-- The jobs of one attempt share a ticket, a credit and their edges' digests, so they are stored as one `_Attempt`.
+- The jobs of one attempt share a ticket, a credit and their edges' digests, so they are stored as one `PackedAttempt`.
 - Hexadecimal IDs are stored as bytes. A batch lists each member and manifest once, and refers to them by index.
 - A running attempt with no drawn job is stored without its digests and sampling. Only a check reads those, an adopter
   opens none for that attempt, and its next record has the digests of a longer output.
@@ -39,7 +39,7 @@ class _JobDetails(Struct, frozen=True, array_like=True, gc=False):
 _NO_DETAILS = _JobDetails()
 
 
-class _Attempt(Struct, array_like=True, gc=False):
+class PackedAttempt(Struct, array_like=True, gc=False):
     """Jobs of one ticket on consecutive blocks."""
 
     ticket_id: bytes
@@ -59,12 +59,12 @@ class _Attempt(Struct, array_like=True, gc=False):
     details: list[_JobDetails]  # Empty if no job has any.
 
 
-class _Request(Struct, array_like=True, gc=False):
+class PackedRequest(Struct, array_like=True, gc=False):
     request_id: _PackedId
     account_id: _PackedId
     ended_at_s: float
-    attempts: list[_Attempt]
-    flags: int  # Bit `index` is the field `_FLAG_NAMES[index]`.
+    attempts: list[PackedAttempt]
+    flags: int  # A sum of the FLAG constants.
     fee: int
     subsidized_job_count: int
     cached_token_count: int
@@ -73,7 +73,7 @@ class _Request(Struct, array_like=True, gc=False):
     loan_credit: int
 
 
-_FLAG_NAMES = "is_screen", "is_tainted", "is_interim", "is_provisional", "is_reversal"
+SCREEN_FLAG, TAINTED_FLAG, INTERIM_FLAG, PROVISIONAL_FLAG, REVERSAL_FLAG = 1, 2, 4, 8, 16
 
 
 class _ClosedCheck(Struct, array_like=True, gc=False):
@@ -85,10 +85,10 @@ class _ClosedCheck(Struct, array_like=True, gc=False):
 
 
 class _OpenCheck(Struct, array_like=True, gc=False):
-    job: _Attempt
+    job: PackedAttempt
     opened_at_s: float
     job_revision: int
-    route: list[_Attempt]
+    route: list[PackedAttempt]
     payer_id: str
     record_revision: int
     predecessors: list[tuple[int, str]]
@@ -96,9 +96,9 @@ class _OpenCheck(Struct, array_like=True, gc=False):
     is_interim: bool
 
 
-class _Batch(Struct, array_like=True, gc=False):
+class PackedBatch(Struct, array_like=True, gc=False):
     member_ids: list[_PackedId]
-    requests: list[_Request]
+    requests: list[PackedRequest]
     manifest_ids: list[_PackedId]
     closed_writer_id: str | None
     withdrawals: dict[str, int]
@@ -132,9 +132,16 @@ class StoredBatch(NamedTuple):
         if self.encoded.startswith(EARLIER_FORMAT_VERSIONS):
             return decode_earlier_batch(self.encoded)
         try:
-            return _unpack_batch(decode_value(self.encoded, _Batch))
+            packed = decode_value(self.encoded, PackedBatch)
+            unpacker = Unpacker(packed)
+            return unpacker.unpack_batch(list(map(unpacker.unpack_request, packed.requests)))
         except (IndexError, ValueError) as error:
             raise VerificationError(f"the batch of revision={self.revision} is malformed: {error!r}") from None
+
+    def decode_packed_batch(self) -> PackedBatch:
+        if self.encoded.startswith(EARLIER_FORMAT_VERSIONS):
+            return pack_batch(decode_earlier_batch(self.encoded))
+        return decode_value(self.encoded, PackedBatch)
 
     def list_ids(self) -> tuple[list[str], list[str]]:
         """Return the IDs of its members and of its requests, several times faster than `decode_batch`."""
@@ -152,25 +159,27 @@ class StoredBatch(NamedTuple):
 
 
 def encode_batch(batch: Batch) -> bytes:
+    return encode_value(pack_batch(batch))
+
+
+def pack_batch(batch: Batch) -> PackedBatch:
     packer = _Packer()
     requests = list(map(packer.pack_request, batch.requests))
     closed_checks = list(map(packer.pack_closed_check, batch.closed_checks))
     carried_checks = list(map(packer.pack_open_check, batch.carried_checks))
-    return encode_value(
-        _Batch(
-            list(map(_pack_recurring_id, packer.member_indexes)),
-            requests,
-            list(map(_pack_recurring_id, packer.manifest_indexes)),
-            batch.closed_writer_id,
-            batch.withdrawals,
-            batch.returns,
-            closed_checks,
-            batch.check_counts,
-            carried_checks,
-            list(map(_pack_id, batch.sent_request_ids)),
-            list(map(_pack_id, batch.orphaned_request_ids)),
-            batch.fenced_at_s,
-        )
+    return PackedBatch(
+        list(map(_pack_recurring_id, packer.member_indexes)),
+        requests,
+        list(map(_pack_recurring_id, packer.manifest_indexes)),
+        batch.closed_writer_id,
+        batch.withdrawals,
+        batch.returns,
+        closed_checks,
+        batch.check_counts,
+        carried_checks,
+        list(map(_pack_id, batch.sent_request_ids)),
+        list(map(_pack_id, batch.orphaned_request_ids)),
+        batch.fenced_at_s,
     )
 
 
@@ -185,16 +194,16 @@ def _pack_id(text: str) -> bytes | str:
 _pack_recurring_id = functools.lru_cache(maxsize=4096)(_pack_id)
 
 
-def _unpack_id(packed: bytes | str) -> str:
+def unpack_id(packed: bytes | str) -> str:
     return packed.hex() if isinstance(packed, bytes) else packed
 
 
 def _unpack_ids(packed_ids: Iterable[bytes | str]) -> list[str]:
-    return list(map(_unpack_id, packed_ids))
+    return [packed.hex() if isinstance(packed, bytes) else packed for packed in packed_ids]
 
 
 def _group_jobs(jobs: Iterable[JobRecord]) -> list[list[JobRecord]]:
-    """Split `jobs` into the runs that one `_Attempt` can hold."""
+    """Split `jobs` into the runs that one `PackedAttempt` can hold."""
     groups: list[list[JobRecord]] = []
     expected_fields = None
     for job in jobs:
@@ -215,18 +224,22 @@ class _Packer:
         self.member_indexes: dict[str, int] = {}
         self.manifest_indexes: dict[str, int] = {}
 
-    def pack_request(self, request: RequestRecord) -> _Request:
+    def pack_request(self, request: RequestRecord) -> PackedRequest:
         is_running_job_drawn = any(job.disposition for job in request.jobs if job.is_running)
         attempts = [
             self._pack_attempt(jobs, has_digests=is_running_job_drawn or not jobs[0].is_running)
             for jobs in _group_jobs(request.jobs)
         ]
-        return _Request(
+        return PackedRequest(
             _pack_id(request.request_id),
             _pack_recurring_id(request.account_id),
             request.ended_at_s,
             attempts,
-            sum(getattr(request, name) << index for index, name in enumerate(_FLAG_NAMES)),
+            SCREEN_FLAG * request.is_screen
+            + TAINTED_FLAG * request.is_tainted
+            + INTERIM_FLAG * request.is_interim
+            + PROVISIONAL_FLAG * request.is_provisional
+            + REVERSAL_FLAG * request.is_reversal,
             request.fee,
             request.subsidized_job_count,
             request.cached_token_count,
@@ -254,7 +267,7 @@ class _Packer:
             check.is_interim,
         )
 
-    def _pack_attempt(self, jobs: list[JobRecord], has_digests: bool = True) -> _Attempt:
+    def _pack_attempt(self, jobs: list[JobRecord], has_digests: bool = True) -> PackedAttempt:
         receipts, indexes = [job.signed_receipt.receipt for job in jobs], self.member_indexes
         first_job, first = jobs[0], receipts[0]
         dispositions = [job.disposition for job in jobs]
@@ -263,7 +276,7 @@ class _Packer:
             for job in jobs
             for signed in (job.signed_receipt,)
         ]
-        return _Attempt(
+        return PackedAttempt(
             first.ticket_id,
             self.manifest_indexes.setdefault(first.manifest_id, len(self.manifest_indexes)),
             first.block_index,
@@ -282,53 +295,55 @@ class _Packer:
         )
 
 
-def _unpack_batch(batch: _Batch) -> Batch:
-    unpacker = _Unpacker(_unpack_ids(batch.member_ids), _unpack_ids(batch.manifest_ids))
-    return Batch(
-        batch.closed_writer_id,
-        batch.withdrawals,
-        list(map(unpacker.unpack_request, batch.requests)),
-        batch.returns,
-        list(map(unpacker.unpack_closed_check, batch.closed_checks)),
-        batch.check_counts,
-        list(map(unpacker.unpack_open_check, batch.carried_checks)),
-        _unpack_ids(batch.sent_request_ids),
-        _unpack_ids(batch.orphaned_request_ids),
-        batch.fenced_at_s,
-    )
+class Unpacker:
+    def __init__(self, batch: PackedBatch) -> None:
+        self.member_ids = _unpack_ids(batch.member_ids)
+        self._manifest_ids = _unpack_ids(batch.manifest_ids)
+        self._batch = batch
 
+    def unpack_batch(self, requests: list[RequestRecord]) -> Batch:
+        """Return the batch, with `requests` in place of its own, which are most of the work."""
+        batch = self._batch
+        return Batch(
+            batch.closed_writer_id,
+            batch.withdrawals,
+            requests,
+            batch.returns,
+            list(map(self._unpack_closed_check, batch.closed_checks)),
+            batch.check_counts,
+            list(map(self._unpack_open_check, batch.carried_checks)),
+            _unpack_ids(batch.sent_request_ids),
+            _unpack_ids(batch.orphaned_request_ids),
+            batch.fenced_at_s,
+        )
 
-class _Unpacker(NamedTuple):
-    member_ids: list[str]
-    manifest_ids: list[str]
-
-    def unpack_request(self, request: _Request) -> RequestRecord:
+    def unpack_request(self, request: PackedRequest) -> RequestRecord:
         flags = request.flags
         return RequestRecord(
-            _unpack_id(request.request_id),
-            _unpack_id(request.account_id),
+            unpack_id(request.request_id),
+            unpack_id(request.account_id),
             request.ended_at_s,
             self._unpack_jobs(request.attempts),
-            bool(flags & 1),
-            bool(flags & 2),
+            bool(flags & SCREEN_FLAG),
+            bool(flags & TAINTED_FLAG),
             request.fee,
             request.subsidized_job_count,
-            bool(flags & 4),
+            bool(flags & INTERIM_FLAG),
             request.cached_token_count,
             request.prior_revision,
-            bool(flags & 8),
-            bool(flags & 16),
+            bool(flags & PROVISIONAL_FLAG),
+            bool(flags & REVERSAL_FLAG),
             request.draw_age_s,
             request.loan_credit,
         )
 
-    def unpack_closed_check(self, closed: _ClosedCheck) -> ClosedCheck:
+    def _unpack_closed_check(self, closed: _ClosedCheck) -> ClosedCheck:
         member_id = self.member_ids[closed.member_index]
         return ClosedCheck(
             Resolution(closed.ticket_id, closed.block_index, member_id, closed.outcome), closed.job_revision
         )
 
-    def unpack_open_check(self, check: _OpenCheck) -> OpenCheck:
+    def _unpack_open_check(self, check: _OpenCheck) -> OpenCheck:
         (job,) = self._unpack_jobs([check.job])
         return OpenCheck(
             job,
@@ -342,10 +357,10 @@ class _Unpacker(NamedTuple):
             check.is_interim,
         )
 
-    def _unpack_jobs(self, attempts: list[_Attempt]) -> list[JobRecord]:
+    def _unpack_jobs(self, attempts: list[PackedAttempt]) -> list[JobRecord]:
         jobs, member_ids = [], self.member_ids
         for attempt in attempts:
-            job_count, manifest_id = len(attempt.member_indexes), self.manifest_ids[attempt.manifest_index]
+            job_count, manifest_id = len(attempt.member_indexes), self._manifest_ids[attempt.manifest_index]
             digests = attempt.edge_digests or [b""] * (job_count + 1)
             dispositions = attempt.dispositions or [Disposition.UNDRAWN] * job_count
             sampling = _NO_SAMPLING if attempt.sampling is None else attempt.sampling

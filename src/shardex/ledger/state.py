@@ -7,9 +7,22 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 from shardex.ledger.accounts import Account, DisputedJob, Member
 from shardex.ledger.adopted_tickets import AdoptedTickets
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
+from shardex.ledger.packing import (
+    INTERIM_FLAG,
+    PROVISIONAL_FLAG,
+    REVERSAL_FLAG,
+    SCREEN_FLAG,
+    PackedAttempt,
+    PackedBatch,
+    PackedRequest,
+    StoredBatch,
+    Unpacker,
+    pack_batch,
+    unpack_id,
+)
 from shardex.ledger.payers import Payments
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S, ProvisionalCharge, create_provisional_charge
-from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, Outcome, RequestRecord
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome
 
 # A job settles up to two settlement batches late. They grow with the member count, which bounds the checkpoint's size.
 # etcd keeps its last 5,000 writes in memory, among them hundreds of checkpoints; see journal/memory.md.
@@ -43,7 +56,15 @@ class LedgerState:
         self.payer_ids = [payer_ids[index] for index in range(len(payer_ids))]
 
     def apply_batch(self, batch: Batch, writer_id: str, sequence: int, revision: int) -> None:
-        """Apply a batch. The caller applies each batch once, in the order of `revision`."""
+        self.apply_packed_batch(pack_batch(batch), writer_id, sequence, revision)
+
+    def apply_stored_batch(self, stored: StoredBatch) -> None:
+        self.apply_packed_batch(stored.decode_packed_batch(), stored.writer_id, stored.sequence, stored.revision)
+
+    def apply_packed_batch(self, packed: PackedBatch, writer_id: str, sequence: int, revision: int) -> None:
+        """The caller applies each batch once, in the order of `revision`. Most records are never unpacked."""
+        unpacker = Unpacker(packed)
+        batch = unpacker.unpack_batch([])
         self.revision = revision
         self.sequences[writer_id] = sequence
         if batch.closed_writer_id is not None:
@@ -53,17 +74,16 @@ class LedgerState:
                 charge.is_orphaned = True
         for account_id, credit in batch.withdrawals.items():
             self.accounts[account_id].add_allowance(writer_id, credit)
-        self.active_account_ids.update(batch.withdrawals, (request.account_id for request in batch.requests))
+        self.active_account_ids.update(batch.withdrawals)
         max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
         max_job_count = min(max(max_job_count, MIN_SETTLEMENT_BATCH_JOB_COUNT), MAX_SETTLEMENT_BATCH_JOB_COUNT)
         self.adopted_tickets.apply_checks(batch, writer_id)
-        for request in batch.requests:
-            if not request.is_reversal:
-                self._apply_request(request, writer_id, max_job_count)
-                self.adopted_tickets.apply_request(request, writer_id, revision)
-            elif reversed_charge := self.provisional_charges[writer_id].pop(request.request_id, None):
+        for request in packed.requests:
+            if not request.flags & REVERSAL_FLAG:
+                self._apply_request(request, unpacker, writer_id, max_job_count)
+            elif reversed_charge := self.provisional_charges[writer_id].pop(unpack_id(request.request_id), None):
                 self._reverse_charge(reversed_charge)
-                self.adopted_tickets.finalize_charge(request.request_id, is_reversed=True)
+                self.adopted_tickets.finalize_charge(unpack_id(request.request_id), is_reversed=True)
         for request_id in batch.sent_request_ids:
             if self.provisional_charges[writer_id].pop(request_id, None):
                 self.adopted_tickets.finalize_charge(request_id, is_reversed=False)
@@ -158,80 +178,96 @@ class LedgerState:
                 self.record_payment(member_id, charge.revision, payer_id, -credit)
                 yield member_id, credit
 
-    def _apply_request(self, request: RequestRecord, writer_id: str, max_job_count: int) -> None:
-        requester, jobs = self.accounts[request.account_id], request.jobs
+    def _apply_request(self, request: PackedRequest, unpacker: Unpacker, writer_id: str, max_job_count: int) -> None:
+        account_id = unpack_id(request.account_id)
+        self.active_account_ids.add(account_id)
+        requester, member_ids = self.accounts[account_id], unpacker.member_ids
         previously_spent_credit = requester.spent_credit
-        if request.subsidized_job_count:
-            jobs, subsidized_jobs = jobs[: -request.subsidized_job_count], jobs[-request.subsidized_job_count :]
-            self._apply_jobs(request, jobs, request.account_id, max_job_count)
-            self._apply_jobs(request, subsidized_jobs, TREASURY_ACCOUNT_ID, max_job_count)
-        else:
-            self._apply_jobs(request, jobs, request.account_id, max_job_count)
+        later_job_count = (
+            sum(len(each.member_indexes) for each in request.attempts) if request.subsidized_job_count else 0
+        )
+        for attempt in request.attempts:
+            indexes = funded_indexes = range(len(attempt.member_indexes))
+            if request.subsidized_job_count:  # The treasury pays for the last jobs.
+                funded_indexes = indexes[: max(0, later_job_count - request.subsidized_job_count)]
+                later_job_count -= len(indexes)
+            self._apply_jobs(request, attempt, funded_indexes, member_ids, account_id, max_job_count)
+            if indexes := indexes[len(funded_indexes) :]:
+                self._apply_jobs(request, attempt, indexes, member_ids, TREASURY_ACCOUNT_ID, max_job_count)
         if request.fee:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
-        if request.account_id != TREASURY_ACCOUNT_ID:
+        if account_id != TREASURY_ACCOUNT_ID:
             requester.borrowed_credit += request.loan_credit
             requester.add_allowance(writer_id, request.loan_credit + previously_spent_credit - requester.spent_credit)
-        if request.is_provisional:
-            self.provisional_charges[writer_id][request.request_id] = create_provisional_charge(request, self.revision)
+        if request.flags & PROVISIONAL_FLAG:
+            record = unpacker.unpack_request(request)
+            self.provisional_charges[writer_id][record.request_id] = create_provisional_charge(record, self.revision)
+        if (tickets := self.adopted_tickets.entries) and any(
+            each.ticket_id.hex() in tickets for each in request.attempts
+        ):
+            self.adopted_tickets.apply_request(unpacker.unpack_request(request), writer_id, self.revision)
 
-    def _apply_jobs(self, request: RequestRecord, jobs: list[JobRecord], payer_id: str, max_job_count: int) -> None:
-        """This loop is most of the settler's time, so it avoids calls and repeated lookups."""
+    def _apply_jobs(
+        self,
+        request: PackedRequest,
+        attempt: PackedAttempt,
+        job_indexes: range,
+        member_ids: list[str],
+        payer_id: str,
+        max_job_count: int,
+    ) -> None:
+        """The loop is most of the settler's time, so what the jobs share is computed before it."""
         members, payments, revision, prior_revision = self.members, self.payments, self.revision, request.prior_revision
-        is_interim, is_counted = request.is_interim, not request.is_screen
+        is_interim, is_counted = request.flags & INTERIM_FLAG, not request.flags & SCREEN_FLAG
+        is_first_record, credit = attempt.prior_credit is None, attempt.credit - (attempt.prior_credit or 0)
+        has_final_draws = (is_first_record or attempt.was_running) and not attempt.is_running
         ended_at_s = math.ceil(max(request.ended_at_s, self.min_ended_at_s))
-        payer_number = self._get_payer_number(payer_id) if self._is_recording_payments else None
-        payer, spent_credit = self.accounts[payer_id], 0
-        for job in jobs:
-            member_id, prior_credit, disposition = (
-                job.signed_receipt.receipt.member_id,
-                job.prior_credit,
-                job.disposition,
-            )
-            member = members[member_id]
-            if prior_credit is None:
-                member.job_count += is_counted
+        payment = (revision, self._get_payer_number(payer_id), credit) if credit and self._is_recording_payments else ()
+        payer, dispositions, paid_count = self.accounts[payer_id], attempt.dispositions, 0
+        for job_index in job_indexes:
+            member_id = member_ids[attempt.member_indexes[job_index]]
+            member, disposition = members[member_id], dispositions[job_index] if dispositions else None
+            if is_first_record and is_counted:
+                member.job_count += 1
             if disposition and not disposition.is_paid:
                 continue
-            credit = job.credit - (prior_credit or 0)
-            spent_credit += credit
+            paid_count += 1
             if member.voided_revision is not None:
                 member.voided_credit += credit
                 payer.refunded_credit += credit
                 continue
             batch = member.get_open_settlement_batch(revision, ended_at_s, max_job_count)
             batch.credit += credit
-            if credit and payer_number is not None:
-                payments[member_id] += revision, payer_number, credit
-            is_whole = prior_credit is None  # `batch` has all the job's credit, and has not counted the job.
-            if not is_whole and prior_revision > member.settled_revision:
-                self._move_prior_credit(request, job, member)
-                is_whole = True
-            elif not (is_whole or prior_revision):  # After a rollback, any batch with a running job may have it.
+            if payment:
+                payments[member_id] += payment
+            is_whole = is_first_record  # `batch` has all the job's credit, and has not counted the job.
+            if not is_first_record and prior_revision > member.settled_revision:
+                prior_batch, is_whole = member.find_settlement_batch(prior_revision), True
+                prior_batch.interim_job_count -= 1
+                prior_batch.interim_credit -= attempt.credit - credit
+                if prior_batch is not batch:
+                    self._move_prior_credit(request, attempt, job_index, member_id)
+            elif not (is_first_record or prior_revision):  # After a rollback, any batch with a running job may have it.
                 member.merge_interim_batches()
             if is_interim:
                 batch.interim_job_count += 1
-                batch.interim_credit += job.credit if is_whole or prior_revision else credit
+                batch.interim_credit += attempt.credit if is_first_record or prior_revision else credit
             elif is_counted and is_whole:  # Only a job with its final draw lets earlier ones settle.
                 batch.job_count += 1
-            if disposition and job.has_new_draw and not job.is_running:
+            if disposition and has_final_draws:
                 batch.open_check_count += 1
-        payer.spent_credit += spent_credit
+        payer.spent_credit += paid_count * credit
 
-    def _move_prior_credit(self, request: RequestRecord, job: JobRecord, member: Member) -> None:
-        """Keep all the credit of `job` in the member's last batch, so that it settles or is voided as a whole."""
-        prior_credit, batch = job.prior_credit or 0, member.settlement_batches[-1]
-        prior_batch = member.find_settlement_batch(request.prior_revision)
-        prior_batch.interim_job_count -= 1
-        prior_batch.interim_credit -= prior_credit
-        if prior_batch is batch:
-            return
-        prior_batch.credit -= prior_credit
-        batch.credit += prior_credit
-        member_id = job.signed_receipt.receipt.member_id
-        payments = (request.account_id, prior_credit - job.prior_subsidy), (TREASURY_ACCOUNT_ID, job.prior_subsidy)
-        for payer_id, credit in payments:
+    def _move_prior_credit(
+        self, request: PackedRequest, attempt: PackedAttempt, job_index: int, member_id: str
+    ) -> None:
+        """Keep all the credit of a job in its member's last batch, so that it settles or is voided as a whole."""
+        member, prior_credit = self.members[member_id], attempt.prior_credit or 0
+        member.find_settlement_batch(request.prior_revision).credit -= prior_credit
+        member.settlement_batches[-1].credit += prior_credit
+        subsidy = attempt.details[job_index].prior_subsidy if attempt.details else 0
+        for payer_id, credit in (unpack_id(request.account_id), prior_credit - subsidy), (TREASURY_ACCOUNT_ID, subsidy):
             self.record_payment(member_id, request.prior_revision, payer_id, -credit)
             self.record_payment(member_id, self.revision, payer_id, credit)
 
