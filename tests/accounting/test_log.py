@@ -58,3 +58,10 @@ async def test_archived_batch_is_reported():
     del store.entries[layout.get_batch_key("writer-2", 40)]
     with pytest.raises(LogTruncatedError, match="writer-2/000000000040"):
         _ = [batch async for batch in iterate_logs(store, {}, store.last_sequences)]
+
+
+@pytest.mark.parametrize("writer_count", [128, 256, 1024])
+async def test_long_logs_of_many_writers_share_reads(writer_count):
+    store = LogStore(writer_count, batch_count=10 * writer_count)
+    assert len([batch async for batch in iterate_logs(store, {}, store.last_sequences)]) == len(store.batches)
+    assert store.read_count < len(store.batches) / 15

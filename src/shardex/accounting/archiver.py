@@ -67,7 +67,8 @@ class Archiver:
         heads = decode_heads(snapshot)
         groups: list[list[StoredBatch]] = []
         size_bytes, is_full = 0, True
-        async for stored in iterate_logs(self._store, state.sequences, applied_sequences):
+        last_sequences = {key: min(each, heads[key].replay_sequence) for key, each in applied_sequences.items()}
+        async for stored in iterate_logs(self._store, state.sequences, last_sequences):
             if stored.sequence >= heads[stored.writer_id].replay_sequence:
                 break  # An adopter may need this batch.
             if is_full:

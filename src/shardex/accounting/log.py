@@ -19,7 +19,8 @@ ResultT = TypeVar("ResultT")
 
 HEADS_SELECTOR = Selector(layout.HEAD_PREFIX, is_prefix=True)
 BATCHES_PER_READ = 32
-MAX_BUFFERED_BATCH_COUNT = 256  # Divided among the writers; each gets at least one.
+MAX_BUFFERED_BATCH_COUNT = 1024  # Divided among the writers.
+MIN_WINDOW_SIZE = 4  # Per writer. With 1, each batch would need a round trip of its own.
 MAX_TRUNCATION_RETRY_COUNT = 5
 
 
@@ -64,7 +65,9 @@ async def iterate_logs(
     buffered_batches: list[StoredBatch] = []
     buffered_counts: collections.Counter[str] = collections.Counter()
     while unread_sequences or buffered_batches:
-        window_size = max(1, min(BATCHES_PER_READ, MAX_BUFFERED_BATCH_COUNT // (len(unread_sequences) or 1)))
+        window_size = min(
+            BATCHES_PER_READ, max(MIN_WINDOW_SIZE, MAX_BUFFERED_BATCH_COUNT // (len(unread_sequences) or 1))
+        )
         positions: list[tuple[str, int]] = []
         for writer_id, sequences in list(unread_sequences.items()):
             read_count = max(0, window_size - buffered_counts[writer_id])
