@@ -250,6 +250,13 @@ async def test_request_is_not_forwarded_without_a_connection_for_reports(monkeyp
     assert not (await client.get_json("/v1/models"))["data"][0]["is_servable"]
 
 
+async def test_revoked_front_end_is_refused_since_it_could_relay_nothing(gateway, remote, client):
+    remote.node.trust.is_service_revoked = lambda node_id: node_id == gateway.node.node_id
+    with pytest.raises(ApiError, match=r"is revoked.*HTTP 503"):
+        await anext(client.stream_events(PATH, BODY))
+    assert not remote.engine.requests
+
+
 async def test_remote_error_keeps_its_status(remote, client):
     remote.engine.scripts = [[InsufficientCreditError("no credit")]]
     with pytest.raises(ApiError, match="HTTP 402"):

@@ -119,6 +119,8 @@ class DeliveryReceiver:
             verify_signature(gateway_id, _SIGNATURE_DOMAIN, signed, bytes.fromhex(signature))
         except (ValueError, VerificationError):
             return None
+        if self._node.trust.is_service_revoked(gateway_id):  # It cannot report, so it would relay nothing.
+            raise UnavailableError(f"the forwarding gateway node_id={gateway_id} is revoked")
         return (gateway_id, delivery_id) if self._is_gateway(gateway_id) else None
 
     def _is_gateway(self, node_id: str) -> bool:
