@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardex.chain.frames import create_frame
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
@@ -47,8 +48,9 @@ class Chain:
             loaded = LoadedBlock(model.manifest, index, mock.Mock(spec=["is_admissible"]), model.layout)
             self.jobs.append(Job(ticket, job_key, loaded, mock.Mock(), None))
 
-    def add_step(self, _connection, _edge_index, step, _is_prefill):
+    def add_step(self, _connection, _edge_index, step, is_prefill):
         self.sent_steps.append(step)
+        self.is_prefill = is_prefill
 
     def handle_token(self, _attempt, token_id):
         self.token_ids.append(token_id)
@@ -118,6 +120,29 @@ async def test_delayed_step_is_sent_once_and_not_after_the_end(create_chain):
     chain.attempt.end(None)
     chain.attempt.send_steps()
     assert (chain.token_ids, chain.sent_steps) == ([TOKEN_ID] * 2, [])
+
+
+async def test_matrix_is_admissible_only_if_each_of_its_steps_is(create_chain):
+    attempt, row = create_chain(is_relayed=True).attempt, encode_states(np.ones((1, 128)), "int16")
+
+    def is_admissible(edge_index, *payloads):
+        return attempt.is_matrix_admissible(create_frame(edge_index, [Step(TICKET_ID, 0, each) for each in payloads]))
+
+    assert is_admissible(1, row, row * 2)
+    assert not is_admissible(1, row, b"\xff" * len(row))
+    assert not is_admissible(1, row[:2], row[2:] + row[:2], row[2:])
+    assert not any(is_admissible(edge_index, row) for edge_index in (0, BLOCK_COUNT, 1000))
+
+
+@pytest.mark.parametrize(("hop_cost", "expected"), [(0, True), (10**9, False)])
+async def test_only_a_prompt_that_costs_more_than_a_hop_has_its_own_frame(
+    create_chain, monkeypatch, hop_cost, expected
+):
+    monkeypatch.setattr("shardex.chain.frames.HOP_COST", hop_cost)
+    chain = create_chain()
+    assert chain.is_prefill == expected
+    chain.run_step()
+    assert not chain.is_prefill
 
 
 def flip_last_tag(step):

@@ -14,12 +14,14 @@ continues its job is for the receiver to check, and a wrong one fails that job a
 
 import asyncio
 import collections
+import math
 from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 from msgspec import Meta
 from msgspec.structs import astuple
 
+from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import Commitments, Count, Step
 from shardex.chain.ticket import SealedTicket, TicketId
 from shardex.clock import get_monotonic_s
@@ -27,6 +29,8 @@ from shardex.errors import ProtocolError
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Message, Priority
 
+# In multiplications: waking a member, and receiving, committing and sending a frame. See journal/frames.md.
+HOP_COST = 32_000_000
 MAX_FRAME_STEP_COUNT = 256
 MAX_MATRIX_SIZE_BYTES = 1 << 20  # A sender exceeds this only with a frame of one step.
 _PRIORITIES = Priority.DECODE, Priority.PREFILL  # By `is_prefill`.
@@ -73,6 +77,16 @@ def list_steps(frame: Frame) -> list[Step]:
     (_, _, rows, sizes_bytes, ticket_ids, positions, *columns), offset = astuple(frame), 0
     payloads = [rows[offset : (offset := offset + size_bytes)] for size_bytes in sizes_bytes]
     return list(map(Step, ticket_ids, positions, payloads, *columns))
+
+
+def has_whole_rows(frame: Frame, row_size_bytes: int) -> bool:
+    """Return whether each step starts and ends with a row of the matrix, so that a check of the matrix covers it."""
+    return math.gcd(*frame.sizes_bytes) % row_size_bytes == 0
+
+
+def is_cheap_prompt(layout: ChainLayout, block_index: int, position: int, token_count: int) -> bool:
+    """Return whether a prompt that is one step costs less than a hop, and so shares a frame and a pass with streams."""
+    return layout.compute_step_cost(block_index, position, token_count) <= HOP_COST
 
 
 class FrameOutbox:

@@ -22,7 +22,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from shardex.chain.frames import MAX_FRAME_STEP_COUNT, MAX_MATRIX_SIZE_BYTES, Frame
+from shardex.chain.frames import HOP_COST, MAX_FRAME_STEP_COUNT, MAX_MATRIX_SIZE_BYTES, Frame, is_cheap_prompt
 from shardex.chain.layout import ROWS_PER_MEMORY_READ, compute_prompt_rank_s
 from shardex.clock import get_monotonic_s
 from shardex.member.forwarding import Forwarder
@@ -36,7 +36,6 @@ logger = logging.getLogger(__name__)
 
 # Costs are in multiplications; see `ChainLayout.compute_step_cost`.
 MAX_INLINE_COST = 500_000_000  # About 10 ms. A larger pass runs in a thread, so that pings and leases are answered.
-HOP_COST = 32_000_000  # Waking a member, and receiving, committing and sending a frame, whatever its size.
 INITIAL_COST_PER_S = 2e10
 # Prompts are divided so that a new request waits this long at most, unless the pieces would be inefficient.
 MAX_PREFILL_DURATION_S = 0.1
@@ -133,7 +132,7 @@ class Batcher:
         started_at_s, times = get_monotonic_s(), self._meter.current
         if prompt_count := frame.positions.count(0):
             row_counts = [size_bytes // first_job.row_size_bytes for size_bytes in frame.sizes_bytes]
-            if layout.compute_step_cost(block_index, 0, max(row_counts)) > HOP_COST:
+            if not is_cheap_prompt(layout, block_index, 0, max(row_counts)):
                 return False
             self._adopt_timing(jobs[frame.positions.index(0)])
         streams.update(zip(jobs, itertools.repeat(started_at_s)))
@@ -177,8 +176,7 @@ class Batcher:
     def _can_join_streams(self, job: Job) -> bool:
         """Return whether a prompt that arrived as one step runs with the decode steps."""
         _, block_index, _, layout = job.loaded
-        token_count = job.received_count - job.computed_count
-        return layout.compute_step_cost(block_index, job.computed_count, token_count) <= HOP_COST
+        return is_cheap_prompt(layout, block_index, job.computed_count, job.received_count - job.computed_count)
 
     def _schedule_turn(self) -> None:
         if not self._is_scheduled:

@@ -9,10 +9,9 @@ import asyncio
 import collections
 import contextlib
 import logging
-import math
 from typing import NamedTuple
 
-from shardex.chain.frames import Frame, check_columns, list_steps
+from shardex.chain.frames import Frame, check_columns, has_whole_rows, list_steps
 from shardex.chain.hop_times import export_hop_times
 from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import (
@@ -161,8 +160,7 @@ class JobRunner:
             self._node.trust.require(job.loaded.manifest)
         except ShardexError:
             return False
-        has_whole_rows = math.gcd(*frame.sizes_bytes) % job.row_size_bytes == 0
-        return has_whole_rows and job.loaded.block.is_admissible(frame.rows)
+        return has_whole_rows(frame, job.row_size_bytes) and job.loaded.block.is_admissible(frame.rows)
 
     def _accept_step(self, job: Job, step: Step, is_admissible: bool) -> bool:
         """Return whether the job may run."""

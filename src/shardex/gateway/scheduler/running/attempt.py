@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
-from shardex.chain.frames import FrameOutbox
+from shardex.chain.frames import Frame, FrameOutbox, has_whole_rows, is_cheap_prompt
 from shardex.chain.messages import FailureCause, JobFailed, StartJob, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
@@ -179,15 +179,27 @@ class Attempt:
         for member in self.members:
             member.waiting_prompts.pop(self.ticket.ticket_id, None)
 
-    def handle_step(self, member_id: str, edge_index: int, step: Step) -> bool:
-        """Return whether the attempt was waiting for that member, as does `handle_failure`."""
+    def is_matrix_admissible(self, frame: Frame) -> bool:
+        """Return whether `frame` is on an inner edge of this model, and the rows of all its steps are in range."""
+        edge_index, (manifest, layout) = frame.edge_index, self.model
+        return (
+            0 < edge_index < layout.block_count
+            and has_whole_rows(frame, layout.row_sizes_bytes[edge_index])
+            and is_admissible(manifest.content, edge_index, frame.rows)
+        )
+
+    def handle_step(self, member_id: str, edge_index: int, step: Step, is_checked: bool = False) -> bool:
+        """Return whether the attempt was waiting for that member, as does `handle_failure`.
+
+        `is_checked` says that the step's frame has passed `is_matrix_admissible` for this model.
+        """
         if self.ended.done() or member_id not in self.ticket.member_ids:
             return False
         block_index = self.ticket.member_ids.index(member_id)
         try:
             if edge_index != block_index + 1 or edge_index not in self._hashers:
                 raise ProtocolError(f"edge_index={edge_index} is not a relayed edge of this member")
-            self._accept_step(edge_index, step)
+            self._accept_step(edge_index, step, is_checked)
         except ProtocolError as error:
             self.avoid_suspects(block_index)
             self.fail_block(block_index, str(error))
@@ -233,13 +245,13 @@ class Attempt:
         member_id = self.ticket.member_ids[block_index]
         self.end(UnavailableError(f"member_id={member_id} failed at block_index={block_index}: {reason}"))
 
-    def _accept_step(self, edge_index: int, step: Step) -> None:
+    def _accept_step(self, edge_index: int, step: Step, is_checked: bool) -> None:
         if timer := self._timers.get(edge_index - 1):
             timer.record_output(step.position)
         if edge_index == len(self.members):
             self._accept_token(step)
         else:
-            self._relay_step(edge_index, step)
+            self._relay_step(edge_index, step, is_checked)
 
     def _get_digest(self, edge_index: int, token_count: int) -> bytes:
         """Return the digest of a relayed edge's first `token_count` positions. Without drafts, it has no others."""
@@ -261,16 +273,23 @@ class Attempt:
         if (timer := self._timers.get(edge_index)) and step.position >= self.ticket.prompt_token_count:
             timer.record_input(step.position)
         if connection := self.members[edge_index].connection:
-            self._outbox.add_step(connection, edge_index, step, step.position < self.ticket.prompt_token_count)
+            is_prefill = step.position < self.ticket.prompt_token_count and not self._is_cheap_prompt(edge_index, step)
+            self._outbox.add_step(connection, edge_index, step, is_prefill)
 
-    def _relay_step(self, edge_index: int, step: Step) -> None:
+    def _is_cheap_prompt(self, edge_index: int, step: Step) -> bool:
+        layout, position = self.model.layout, self.ticket.cached_token_count
+        token_count = self.ticket.prompt_token_count - position
+        is_whole = len(step.payload) == token_count * layout.row_sizes_bytes[edge_index]
+        return is_whole and is_cheap_prompt(layout, edge_index, position, token_count)
+
+    def _relay_step(self, edge_index: int, step: Step, is_checked: bool) -> None:
         layout, position = self.model.layout, self.relayed_counts[edge_index]
         token_count, remainder = divmod(len(step.payload), layout.row_sizes_bytes[edge_index])
         prompt_count = self.ticket.prompt_token_count
         limit = min(self.issued_count - position, max(1, prompt_count - position))
         if remainder or step.position != position or not 0 < token_count <= limit:
             raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
-        if not is_admissible(self.model.manifest.content, edge_index, step.payload):
+        if not (is_checked or is_admissible(self.model.manifest.content, edge_index, step.payload)):
             for member in self.members[: edge_index - 1]:  # An input near the limit makes an honest output exceed it.
                 member.back_off()
             self._reject_output(edge_index, step.payload, position + token_count)

@@ -319,12 +319,15 @@ class Chains:
         return PACED_ROTATION_DURATION_S if self._compute_pacing_share(model) else ROTATION_DURATION_S
 
     def _handle_frame(self, connection: Connection, frame: Frame) -> bool:
-        is_expected = False
+        is_expected, steps = False, list_steps(frame)
+        first = self.attempts.get(frame.ticket_ids[0])
+        checked_manifest = first.model.manifest if first and first.is_matrix_admissible(frame) else None
         self._outbox.begin_batch()
         try:
-            for step in list_steps(frame):
+            for step in steps:
                 if attempt := self.attempts.get(step.ticket_id):
-                    is_expected |= attempt.handle_step(connection.peer_id, frame.edge_index, step)
+                    is_checked = attempt.model.manifest is checked_manifest
+                    is_expected |= attempt.handle_step(connection.peer_id, frame.edge_index, step, is_checked)
         finally:
             self._outbox.flush()
         return is_expected

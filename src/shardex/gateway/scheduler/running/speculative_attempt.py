@@ -37,12 +37,12 @@ class SpeculativeAttempt(Attempt):
         self._job_count = 1  # The most jobs that a member reported with the last token.
         self._stops_drafts = False
 
-    def _accept_step(self, edge_index: int, step: Step) -> None:
+    def _accept_step(self, edge_index: int, step: Step, is_checked: bool) -> None:
         if step.branch == self.branch:
             if edge_index == len(self.members):
                 self._job_count = max(1, step.job_count)
                 self._stops_drafts |= step.stops_drafts
-            super()._accept_step(edge_index, step)
+            super()._accept_step(edge_index, step, is_checked)
         elif self._stale_counts[edge_index]:
             self._stale_counts[edge_index] -= 1
         else:
