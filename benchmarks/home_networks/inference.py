@@ -6,6 +6,7 @@ python -m benchmarks.home_networks.inference public=12 --regions 3
 """
 
 import argparse
+import collections
 import itertools
 import json
 import random
@@ -64,8 +65,11 @@ def measure_streams(cooperative: Cooperative, request_count: int) -> dict[str, A
     with ThreadPoolExecutor(CONCURRENCY) as executor:
         streams = list(executor.map(lambda prompt: read_stream(cooperative, prompt, 16), prompts))
     direct_count, relayed_count = (now - then for now, then in zip(read_edge_counts(cooperative), before, strict=True))
+    intervals_s = collections.defaultdict(list)  # By first member. A fast chain would otherwise count more often.
+    for stream in streams:
+        intervals_s[stream.member_ids[0]] += stream.intervals_s
     return {
-        "token_ms": round(1000 * statistics.mean(each for stream in streams for each in stream.intervals_s), 1),
+        "token_ms": round(1000 * statistics.mean(map(statistics.mean, intervals_s.values())), 1),
         "direct_share": round(direct_count / (direct_count + relayed_count), 3),
         "earning_member_count": len({member_id for stream in streams for member_id in stream.member_ids}),
     }
