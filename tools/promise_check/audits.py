@@ -27,36 +27,41 @@ GATEWAY_FAULTS = [(signal.SIGKILL, 0), (signal.SIGKILL, 7), (signal.SIGSTOP, 7),
 
 
 async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
-    """Stop a gateway just after a burst of responses, while their checks wait for a batch."""
+    """Stop the members' scheduler just after a burst of responses, while their checks wait for a batch."""
     generator = random.Random(seed)
     behavior = f"8:promise_check.plugins:EvidenceLogger={directory}"
     coop = Coop(directory / "coop", "--store", "etcd", "--gateways", 2, "--members", 8, "--behavior", behavior)
     async with coop, Client(coop) as client:
         fault_times_s, crashes = [], []
-        for signal_number, duration_s in [*GATEWAY_FAULTS, (signal.SIGKILL, 0)]:  # The restart reveals the last seed.
+        for signal_number, duration_s in [*GATEWAY_FAULTS, (signal.SIGKILL, 0)]:
+            (scheduler_id,) = {member["scheduler_id"] for member in (await client.get_members()).values()}
+            index = [node["id"] for node in coop.list_nodes("gateway")].index(scheduler_id)
             for _ in range(3):
                 bodies = [create_body(generator, "standin-0", 4, 2) for _ in range(30)]
-                await asyncio.gather(*(client.send_completion(body, 1) for body in bodies))
+                await asyncio.gather(*(client.send_completion(body, index) for body in bodies))
             fault_times_s.append(time.monotonic())
             if signal_number == signal.SIGKILL:  # After a short pause or SIGTERM, the gateway confirms its charges.
                 crashes.append((fault_times_s[-1], fault_times_s[-1]))
-            await _interrupt_gateway(client, signal_number, duration_s)
+            await _interrupt_gateway(client, index, signal_number, duration_s)
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids=(), gateway_outages=crashes)
-        epochs = (await client.get_json("/v1/audits/epochs", 1))["data"]
+        epochs = []
+        for index in range(2):  # A restart reveals a gateway's last seed.
+            await _interrupt_gateway(client, index, signal.SIGTERM, 0)
+            epochs += (await client.get_json("/v1/audits/epochs", index))["data"]
     events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
     _check_drawn_jobs(report, events, epochs, fault_times_s)
 
 
-async def _interrupt_gateway(client: Client, signal_number: int, duration_s: float) -> None:
-    node = client.coop.list_nodes("gateway")[1]
+async def _interrupt_gateway(client: Client, index: int, signal_number: int, duration_s: float) -> None:
+    node = client.coop.list_nodes("gateway")[index]
 
     async def has_exited() -> bool:
         return not is_running(node["process"])
 
     async def is_serving() -> bool:
         try:
-            return (await client.get_json("/v1/models", 1))["data"][0]["holder_counts"] == [2] * 4
+            return (await client.get_json("/v1/models", index))["data"][0]["holder_counts"] == [2] * 4
         except (aiohttp.ClientError, KeyError):
             return False
 
