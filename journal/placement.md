@@ -1,5 +1,7 @@
 # Placement
 
+**Partly superseded** by [partitions](partitions.md), which replaced cells.
+
 ## Problem
 
 Members should follow demand, but a move costs a download, and members and coordinators disappear briefly all the time.

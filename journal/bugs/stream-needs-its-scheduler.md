@@ -14,5 +14,5 @@ window exist to prevent. Emptying a partition before it moves would stop a model
 **Remedy.** The front end must close the attempt at its last delivered token, and continue at another scheduler.
 
 **Tests.** The expected failure `test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved` in `tests/e2e/test_takeover.py`. The checks
-"a fault fails only the requests open on a lost gateway" and "each delivered position of each block is paid once" of `tools/promise_check` fail when a fault hits such a stream.
+"no other request fails", "a fault fails only the requests open on a lost gateway" and "each delivered position of each block is paid once" of `tools/promise_check` fail when a fault hits such a stream.
 The fault driver's credit checker exempts a crashed scheduler's streams from its lower bound, as it did a crashed gateway's own clients.
