@@ -52,6 +52,13 @@ async def test_frame_runs_in_one_pass_and_one_write_and_leaves_as_one_frame(memb
     assert list(frame.ticket_ids) == [job.ticket.ticket_id for job in member.jobs]
 
 
+async def test_flood_of_frames_does_not_block_the_event_loop(member, monkeypatch):
+    monkeypatch.setattr("shardex.member.batcher.get_monotonic_s", lambda: 1e9)
+    for _ in range(4):
+        member.runner._handle_frame(member.gateway, create_frame(1, list_next_steps(member)))
+    assert {(job.computed_count, job.received_count) for job in member.jobs} == {(4, 7)}
+
+
 FAULTS = {
     "earlier position": lambda step: setattr(step, "position", step.position - 1),
     "later position": lambda step: setattr(step, "position", step.position + 1),

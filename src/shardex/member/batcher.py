@@ -92,6 +92,7 @@ class Batcher:
         self._prompts: dict[Job, _Prompt] = {}
         self._streams: dict[Job, float] = {}  # Jobs past their prompt, and when their last turn started.
         self._cost_per_s = INITIAL_COST_PER_S  # Of recent prefill passes.
+        self._frame_ended_at_s = -math.inf  # Of the last `run_frame`.
         self._decode_duration_s = 0.0  # Of the last decode pass.
         self._prefill_duration_s = 0.0  # Of the last prefill pass.
         self._max_token_gap_s = 0.0  # 0 if no ticket has stated a time per token.
@@ -116,7 +117,12 @@ class Batcher:
         self._schedule_turn()
 
     def run_frame(self, jobs: list[Job], frame: Frame) -> bool:
-        """Run and forward a regular frame now, and return True, if it would be a turn's only pass anyway."""
+        """Run and forward a regular frame now, and return True, if it would be a turn's only pass anyway.
+
+        A frame that directly follows another is left to the next turn, so a backlog merges, and cannot block the loop.
+        """
+        if (started_at_s := get_monotonic_s()) < self._frame_ended_at_s + _TIMER_RESOLUTION_S:
+            return False
         first_job, job_count, streams = jobs[0], len(jobs), self._streams
         _, block_index, block, layout = first_job.loaded
         is_paced = first_job.ticket.batch_interval_s > 0
@@ -129,7 +135,7 @@ class Batcher:
             return False
         if job_count > self._compute_max_job_count(first_job, step_cost):
             return False
-        started_at_s, times = get_monotonic_s(), self._meter.current
+        times = self._meter.current
         if prompt_count := frame.positions.count(0):
             row_counts = [size_bytes // first_job.row_size_bytes for size_bytes in frame.sizes_bytes]
             if not is_cheap_prompt(layout, block_index, 0, max(row_counts)):
@@ -150,6 +156,7 @@ class Batcher:
         except Exception:
             logger.exception("a frame of %d steps failed", job_count)
             self._handle_error(jobs)
+        self._frame_ended_at_s = get_monotonic_s()
         return True
 
     def remove_job(self, job: Job) -> None:
