@@ -120,7 +120,7 @@ async def test_gateway_reads_only_the_standings_that_it_has_asked_about(cooperat
     cooperative.start_coordinator()
     member_ids = [f"member-{index}" for index in range(3 * MAX_WRITE_COUNT)]
     await gateway.commit_request([create_job(member_id) for member_id in member_ids])
-    await asyncio.sleep(5)
+    await asyncio.sleep(8)
     assert cooperative.memory.count_keys(layout.STANDING_PREFIX) == len(member_ids)
     key_counts = count_read_keys(gateway)
     assert gateway.writer.get_standing("member-7") == Standing()

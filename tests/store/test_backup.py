@@ -1,10 +1,14 @@
+import contextlib
 import os
+import signal
+import subprocess
 import threading
 import time
 import tracemalloc
 from unittest import mock
 
 import msgspec
+import psutil
 import pytest
 from blake3 import blake3
 
@@ -18,7 +22,7 @@ from shardex.store.connect import open_store
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.table import Table
 from shardex.store.versions import require_current_format
-from tests.support import run_shardex
+from tests.support import COMMAND, run_shardex, wait_until
 
 ROWS = {str(index): index for index in range(1500)}
 
@@ -146,3 +150,50 @@ async def test_restore_transactions_fit_etcds_memory(sqlite_store, tmp_path):
         await restore_backup(sqlite_store, tmp_path / "backup")
     max_size_bytes = max(sum(map(len, call.args[1].values())) for call in transact.call_args_list)
     assert 2 * 5500 * max_size_bytes < 4 << 30  # etcd keeps 5,500 transactions, and Go's heap grows to twice its data.
+
+
+def have_ended(processes):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return all(process.status() == psutil.STATUS_ZOMBIE for process in processes)
+    return True
+
+
+@pytest.fixture
+async def running_backup(tmp_path):
+    """Yield the store, and the process of a `store backup` that has begun to write its file."""
+    store = open_store(url := f"sqlite://{tmp_path / 'source.db'}")
+    Operator.create(tmp_path / "operator", ["127.0.0.1:1"], url)
+    await require_current_format(store)
+    for index in range(60):
+        await store.transact({}, {f"{index}/{key}": b"" for key in range(1000)})
+    (tmp_path / "output").mkdir()
+    command = [*COMMAND, "store", "backup", tmp_path / "output/backup", "--data-dir", tmp_path / "operator"]
+    with subprocess.Popen(command, process_group=0) as process:
+        while not any((tmp_path / "output").iterdir()):
+            assert process.poll() is None
+            time.sleep(0.001)
+        yield store, process
+        process.kill()
+    await store.close()
+
+
+async def test_stopped_command_finishes_its_backup_and_the_log_stays_bounded(tmp_path, running_backup):
+    store, process = running_backup
+    os.killpg(process.pid, signal.SIGSTOP)
+    await wait_until(lambda: have_ended(psutil.Process(process.pid).children()))
+    assert (tmp_path / "output/backup").exists()
+    for index in range(24):
+        await store.transact({}, {"key": bytes([index]) * (512 << 10)})
+    assert (tmp_path / "source.db-wal").stat().st_size < 8 << 20  # Twice SQLite's threshold for a checkpoint.
+    os.killpg(process.pid, signal.SIGCONT)
+    assert process.wait(30) == 0
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+async def test_ended_command_ends_its_backup(tmp_path, running_backup, signal_number):
+    _, process = running_backup
+    children = psutil.Process(process.pid).children()
+    os.killpg(process.pid, signal_number)
+    process.wait(30)
+    await wait_until(lambda: have_ended(children))
+    assert [path.name for path in (tmp_path / "output").iterdir()] in ([], ["backup"])  # No temporary file.

@@ -123,14 +123,3 @@ async def test_statements_suit_sqlite_before_3_32(sqlite_store, monkeypatch):
     assert await sqlite_store.transact(dict.fromkeys(keys, 0), dict.fromkeys(keys, b""))
     assert await sqlite_store.transact({}, {}, keys)
     assert statements and not any("RETURNING" in statement for statement in statements)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="paused-backup-grows-store: an open read keeps the log from being reused"
-)
-async def test_log_stays_bounded_while_a_backup_is_paused(tmp_path, sqlite_store):
-    await sqlite_store.transact({}, {"key": b""})
-    async with sqlite_store.export_entries(tmp_path):
-        for index in range(24):
-            await sqlite_store.transact({}, {"key": bytes([index]) * (512 << 10)})
-        assert (tmp_path / "store.db-wal").stat().st_size < 8 << 20  # Twice SQLite's threshold for a checkpoint.

@@ -20,7 +20,8 @@ from shardex.tasks import wait_for_event
 REFRESH_INTERVAL_S = 2.0
 MIN_REFRESH_INTERVAL_S = 0.05  # While new members are asked about.
 MAX_READ_COUNT = 256  # Per refresh.
-MAX_WRITE_COUNT = 500  # Per round of the settler.
+MAX_WRITE_COUNT = 500  # Per transaction.
+MAX_WRITES_PER_S = 250
 IDLE_TIMEOUT_S = 600.0  # A member that nobody asks about for this long is no longer read.
 _NO_STANDING = Standing()
 
@@ -70,6 +71,7 @@ class StandingPublisher:
         self._store = store
         self._stored: dict[str, Standing] = {}  # It lacks a member whose write may or may not have been applied.
         self._unwritten: dict[str, Standing] = {}
+        self._paused_until_s = 0.0
 
     async def load_stored(self) -> None:
         """Call before the first checkpoint, and whenever another settler may have written."""
@@ -83,7 +85,10 @@ class StandingPublisher:
 
     async def write_standings(self, conditions: Mapping[str, int]) -> None:
         """`conditions` must fail once the checkpoint of the latest `update_standings` is replaced."""
+        if get_monotonic_s() < self._paused_until_s:
+            return
         member_ids = heapq.nlargest(MAX_WRITE_COUNT, self._unwritten, key=self._compute_relative_error)
+        self._paused_until_s = get_monotonic_s() + len(member_ids) / MAX_WRITES_PER_S
         standings = {member_id: self._unwritten[member_id] for member_id in member_ids}
         for member_id in standings:
             self._stored.pop(member_id, None)

@@ -10,6 +10,7 @@ import typer
 from shardex.accounting.revisions import decode_revision_offset, pin_revisions
 from shardex.cli.node_main import run_until_signal
 from shardex.cli.options import DataDirectoryOption, run_async
+from shardex.cli.session import continue_in_own_session
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import load_config, parse_address, parse_size
 from shardex.node.logs import configure_logging
@@ -92,6 +93,7 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
     url = _get_store_url(data_directory)
     if url.startswith("sqlite://") and not Path(url.removeprefix("sqlite://")).exists():
         raise NotFoundError(f"store url={url} does not exist")
+    continue_in_own_session()  # The store reuses no space during the read, so that must not be paused.
 
     async def expire_access_and_back_up(store: Store, path: Path) -> BackupSummary:
         # A backup has no revisions, so it cannot show which keys precede a rollback that no coordinator has handled.
