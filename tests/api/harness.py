@@ -73,7 +73,9 @@ class ScriptedEngine:
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0)
         self.auditor = SimpleNamespace(replica_prober=SimpleNamespace(unresponsive_ids=set(), responses={}))
-        self.auditor.judges = SimpleNamespace(status=SimpleNamespace(can_check=lambda _: True))
+        self.auditor.judges = SimpleNamespace(
+            status=SimpleNamespace(can_check=lambda _: True, find_oversized_check=lambda *_: None)
+        )
         self._request_numbers = itertools.count()
 
     def is_servable(self, manifest_id: str) -> bool:
@@ -171,7 +173,7 @@ async def register_partition(registry, manifest, scheduler_id, chain_count=1):
     await registry.partitions.put(scheduler_id, PartitionRecord(manifest.manifest_id, scheduler_id))
     for index in range(chain_count * len(manifest.content.blocks)):
         block = BlockId(manifest.manifest_id, index // chain_count)
-        record = MemberRecord(Capacity(1, 1), scheduler_id, block, (), (block,))
+        record = MemberRecord(Capacity(1 << 30, 1 << 30), scheduler_id, block, (), (block,))
         await registry.members.put(f"{scheduler_id}-{index}", record)
     await registry.refresh()
 

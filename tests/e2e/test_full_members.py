@@ -34,3 +34,17 @@ async def test_full_last_member_refuses_a_prompt_that_has_not_reached_it(start_c
             await anext(client.stream_events("/v1/completions", body))
         assert raised.value.status == 429
         await stream.aclose()
+
+
+@pytest.mark.parametrize("setting", ["max_job_memory_bytes", "max_spool_bytes"])
+async def test_listed_context_length_is_the_longest_that_is_served(start_cluster, setting):
+    cluster = await start_cluster(member_count=4, node_settings={setting: 1 << 20})
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        model = await client.get_json("/v1/models/standin-0")
+        length = model["context_length"]
+        assert 1000 < length < 2000 < model["model_context_length"]
+        body = {"model": "standin-0", "prompt": [5], "ignore_eos": True}
+        with pytest.raises(ApiError, match="context_length_exceeded"):
+            await client.post_json("/v1/completions", body | {"max_tokens": length})
+        response = await client.post_json("/v1/completions", body | {"max_tokens": length - 1})
+        assert response["usage"]["total_tokens"] == length

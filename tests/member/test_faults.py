@@ -17,7 +17,7 @@ from shardex.member.status import describe_member
 from shardex.member.worker import Worker
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
-from shardex.node.config import WEIGHT_SHARE_OF_MEMORY, NodeConfig
+from shardex.node.config import RUNTIME_MEMORY_BYTES, WEIGHT_SHARE_OF_MEMORY, NodeConfig
 from shardex.node.messages import Assignment, MemberFaults, SchedulerAssignment
 from shardex.registry.records import BlockId
 from shardex.transport.messages import NodeAddress
@@ -106,18 +106,46 @@ async def test_former_scheduler_is_offered_no_block_and_is_left_once_its_jobs_ar
     assert list_dialled_gateways() == [GATEWAYS[1]]
 
 
+def set_usable_memory(member, monkeypatch, usable_gib):
+    """Each block takes 1 GiB."""
+    monkeypatch.setattr("shardex.member.worker.compute_loaded_size_bytes", lambda *_: 1 << 30)
+    size_bytes = RUNTIME_MEMORY_BYTES + round(usable_gib * 2**30)
+    member.node.config = NodeConfig(role=Role.MEMBER, coordinators=["host:1"], max_memory_bytes=size_bytes)
+
+
+async def load_block(worker, loaded, block_index):
+    async with worker.reserve_block_memory(loaded.manifest, block_index):
+        pass
+    worker.set_block(loaded.manifest, block_index, loaded.block)
+
+
 @pytest.mark.parametrize(("block_count", "must_wait"), [(1.5, True), (2.5, False)])
 async def test_block_is_loaded_only_if_it_fits_beside_a_removed_one_in_use(member, monkeypatch, block_count, must_wait):
     worker, (loaded,) = member.worker, member.worker._blocks.values()
-    monkeypatch.setattr("shardex.member.worker.compute_loaded_size_bytes", lambda *_: 1 << 30)
-    member.node.config = mock.Mock(get_usable_memory_bytes=lambda: block_count * 2**30 / WEIGHT_SHARE_OF_MEMORY)
+    set_usable_memory(member, monkeypatch, block_count / WEIGHT_SHARE_OF_MEMORY)
     worker._runner.jobs[b"ticket"] = mock.Mock(loaded=loaded)
     worker.remove_block(BLOCK.manifest_id, BLOCK.block_index)
-    task = asyncio.create_task(worker.wait_for_memory(loaded.manifest, 2))
+    task = asyncio.create_task(load_block(worker, loaded, 2))
     await asyncio.sleep(0.01)
     assert task.done() != must_wait
     worker._runner.jobs.clear()
     await asyncio.wait_for(task, 20)
+
+
+async def test_jobs_get_the_memory_that_weights_leave_and_a_further_block_waits_for_them(member, monkeypatch):
+    worker, (loaded,) = member.worker, member.worker._blocks.values()
+    set_usable_memory(member, monkeypatch, 16)
+    gateway = open_session(member, GATEWAYS[0])
+    await worker.release_spare_memory()
+    assert gateway.send.call_args.args[0].max_job_size.memory_bytes == 15 << 30
+    worker._runner.reserved_bytes = 15 << 30
+    task = asyncio.create_task(load_block(worker, loaded, 2))
+    await asyncio.sleep(0.01)
+    assert (task.done(), gateway.send.call_args.args[0].max_job_size.memory_bytes) == (False, 14 << 30)
+    worker._runner.reserved_bytes = 14 << 30
+    await asyncio.wait_for(task, 20)
+    worker.remove_block(BLOCK.manifest_id, BLOCK.block_index)
+    assert gateway.send.call_args.args[0].max_job_size.memory_bytes == 15 << 30
 
 
 @pytest.mark.parametrize(

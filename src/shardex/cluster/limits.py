@@ -8,7 +8,7 @@ from shardex.chain.layout import ChainLayout
 from shardex.manifest.schema import Manifest
 from shardex.model.checkpoints.packing import MIN_BLOCK_COUNT
 from shardex.model.kernels.launch import count_useful_threads
-from shardex.node.config import DEFAULT_MAX_JOB_MEMORY_BYTES, ENVIRONMENT_PREFIX
+from shardex.node.config import ENVIRONMENT_PREFIX
 from shardex.node.resources import measure_core_count, measure_memory_bytes
 from shardex.trust.identity import Role
 
@@ -47,7 +47,7 @@ def compute_member_limits(
     chain_core_count = max(1, measure_core_count() // chain_count)
     max_cores = max_cores or chain_core_count
     return {
-        "max_job_memory_bytes": min(job_memory_bytes, DEFAULT_MAX_JOB_MEMORY_BYTES),
+        "max_job_memory_bytes": job_memory_bytes,
         "max_cores": max_cores,
         "lockstep_batches": {_is_lockstep_faster(each, max_cores, chain_core_count) for each in manifests} == {True},
     }

@@ -68,7 +68,7 @@ class Health(Struct):
 
 
 class HealthMonitor:
-    """`describe_models` returns the items of GET /v1/models."""
+    """`describe_models` returns the items of GET /v1/models, without `context_length`."""
 
     def __init__(self, node: Node, engine: Engine, describe_models: Callable[[], list[dict[str, Any]]]) -> None:
         self._node = node

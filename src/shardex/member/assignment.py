@@ -206,8 +206,8 @@ class AssignmentFollower:
         self.manifests[block] = manifest = await node.get_manifest(block.manifest_id)
         try:
             await node.swarm.fetch(manifest, [get_block_file(manifest, block.block_index)], self._record_progress)
-            await self._worker.wait_for_memory(manifest, block.block_index)
-            loaded = await load_block(node, manifest, block.block_index, node.config.drift, self._record_progress)
+            async with self._worker.reserve_block_memory(manifest, block.block_index):
+                loaded = await load_block(node, manifest, block.block_index, node.config.drift, self._record_progress)
         finally:
             self.progress = None
         self._worker.set_block(manifest, block.block_index, loaded)
@@ -228,4 +228,6 @@ def measure_capacity(node: Node) -> Capacity:
         disk_bytes=config.measure_member_disk_bytes(node.data_directory),
         core_count=config.get_core_count(),
         is_outbound_only=node.address is None,
+        max_job_memory_bytes=config.max_job_memory_bytes,
+        max_spool_bytes=config.max_spool_bytes,
     )

@@ -75,6 +75,7 @@ class JobRunner:
         self.scheduler_id = ""  # The gateway of the latest epoch. Only its tickets start jobs.
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
+        self.weight_bytes = 0  # Of the blocks that are in memory or are being loaded.
         self.prefixes = Prefixes(spool, behavior)
         self._node = node
         self._behavior = None if type(behavior) is Behavior else behavior  # An honest member calls no hook.
@@ -246,7 +247,7 @@ class JobRunner:
             if job.is_running:
                 job.fail(FailureCause.NO_PREFIX, str(error))
         job.is_restoring = False
-        self.prefixes.make_room(self._node.config.get_job_memory_limit_bytes() - self.reserved_bytes, 0)
+        self.prefixes.make_room(self.get_memory_limit_bytes() - self.reserved_bytes, 0)
         if job.pending_steps and job.is_running:
             self._batcher.add_jobs([job])
 
@@ -268,6 +269,9 @@ class JobRunner:
             session.unreleased_ids.discard(ticket.ticket_id)
             self.prefixes.release_ticket(ticket.ticket_id)
 
+    def get_memory_limit_bytes(self) -> int:
+        return self._node.config.get_job_memory_limit_bytes(self.weight_bytes)
+
     def _check_route(self, ticket: Ticket, gateway_id: str, sender_id: str, index: int) -> None:
         if ticket.member_ids[index : index + 1] != [self._node.identity.node_id]:
             raise VerificationError(f"the ticket does not give block_index={index} to this member")
@@ -276,7 +280,7 @@ class JobRunner:
 
     def _reserve_resources(self, job: Job) -> None:
         """Reserve all that the job can need, so that it never fails for lack of it after its first token."""
-        ticket, limit_bytes = job.ticket, self._node.config.get_job_memory_limit_bytes()
+        ticket, limit_bytes = job.ticket, self.get_memory_limit_bytes()
         size_bytes, spool_size_bytes = _compute_job_size(job)
         if self.reserved_bytes + size_bytes > limit_bytes:
             raise OverloadedError(

@@ -1,7 +1,9 @@
 """The part of a member that gateways see: its sessions, its loaded blocks and its jobs."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import AsyncIterator
 from typing import NamedTuple, NoReturn
 
 from shardex.chain.layout import BlockKey, ChainLayout, JobSize
@@ -52,6 +54,7 @@ class Worker:
         self._blocks: dict[BlockKey, LoadedBlock] = {}
         self._sessions: dict[str, GatewaySession] = {}
         self._addresses: dict[str, NodeAddress] = {}  # Of the scheduler and the former ones, by node ID.
+        self._loading_bytes = 0
         self._is_draining = False
         self._is_spool_full = False
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
@@ -82,7 +85,7 @@ class Worker:
 
     def describe_job_fault(self, block: BlockId | None) -> str:
         """Return why a loaded block can take no job, or ""."""
-        limit_bytes = self._node.config.get_job_memory_limit_bytes()
+        limit_bytes = self._runner.get_memory_limit_bytes()
         if loaded := block and self._blocks.get((block.manifest_id, block.block_index)):
             size_bytes = loaded.layout.compute_job_size(loaded.block_index, _MIN_SPOOL_TOKEN_COUNT, 1).memory_bytes
             if size_bytes > limit_bytes:
@@ -112,29 +115,52 @@ class Worker:
         """Offer a loaded block. The registry decides whether gateways use it for chains or for screens."""
         loaded = LoadedBlock(manifest, block_index, block, ChainLayout(manifest.content))
         self._blocks[manifest.manifest_id, block_index] = loaded
+        self._runner.weight_bytes = self._compute_weight_bytes()
         self._send_status()
 
     def remove_block(self, manifest_id: str, block_index: int) -> None:
         """Take no new job for a block. Its running jobs finish."""
         self._blocks.pop((manifest_id, block_index), None)
         self._runner.prefixes.discard_unusable(list(self._blocks.values()))
+        self._runner.weight_bytes = self._compute_weight_bytes()
         self._send_status()
 
-    async def wait_for_memory(self, manifest: VerifiedManifest, block_index: int) -> None:
-        """Wait until a block fits beside the removed ones that running jobs still use, or there are none."""
-        limit_bytes = WEIGHT_SHARE_OF_MEMORY * self._node.config.get_usable_memory_bytes()
-        while True:
-            offered = {id(loaded): loaded for loaded in self._blocks.values()}
-            held = offered | {id(job.loaded): job.loaded for job in self._runner.jobs.values()}
-            blocks = [(manifest, block_index), *((loaded.manifest, loaded.block_index) for loaded in held.values())]
-            size_bytes = sum(
-                compute_loaded_size_bytes(each.content.architecture, each.content.blocks[index])
-                for each, index in blocks
-            )
-            if len(held) == len(offered) or size_bytes <= limit_bytes:
-                break
-            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
-        await self.release_spare_memory()
+    @contextlib.asynccontextmanager
+    async def reserve_block_memory(self, manifest: VerifiedManifest, block_index: int) -> AsyncIterator[None]:
+        """Take a block's memory from new jobs while it is loaded, and wait until the running ones leave room for it."""
+        self._loading_bytes += (size_bytes := _compute_block_bytes(manifest, block_index))
+        try:
+            while not self._has_memory():
+                await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+            await self.release_spare_memory()
+            yield
+        finally:
+            self._loading_bytes -= size_bytes
+
+    def _has_memory(self) -> bool:
+        """Return whether the running jobs, and the removed blocks that they use, leave room for the loading blocks."""
+        self._update_weight_bytes()
+        runner, offered_ids = self._runner, set(map(id, self._blocks.values()))
+        free_bytes = runner.get_memory_limit_bytes() - runner.reserved_bytes
+        runner.prefixes.make_room(max(free_bytes, 0), 0)
+        return free_bytes >= 0 and (
+            runner.weight_bytes <= WEIGHT_SHARE_OF_MEMORY * self._node.config.get_usable_memory_bytes()
+            or all(id(job.loaded) in offered_ids for job in runner.jobs.values())
+        )
+
+    def _compute_weight_bytes(self) -> int:
+        held = {
+            id(each): each for each in (*self._blocks.values(), *(job.loaded for job in self._runner.jobs.values()))
+        }
+        return self._loading_bytes + sum(
+            _compute_block_bytes(each.manifest, each.block_index) for each in held.values()
+        )
+
+    def _update_weight_bytes(self) -> None:
+        former_limit_bytes = self._runner.get_memory_limit_bytes()
+        self._runner.weight_bytes = self._compute_weight_bytes()
+        if self._runner.get_memory_limit_bytes() != former_limit_bytes:
+            self._send_status()
 
     def set_scheduler(self, address: NodeAddress | None) -> None:
         """Accept tickets from this gateway alone. Former ones stay connected until they have released their jobs."""
@@ -179,6 +205,7 @@ class Worker:
 
     async def release_spare_memory(self) -> None:
         """Otherwise a member would keep the memory of its last job for as long as it is idle; see journal/memory.md."""
+        self._update_weight_bytes()  # A removed block's last job may have ended.
         self._runner.prefixes.discard_unusable(list(self._blocks.values()))
         for loaded in self._blocks.values():
             loaded.block.release_spare_memory()
@@ -223,7 +250,7 @@ class Worker:
     def _create_status(self, gateway_id: str) -> MemberStatus:
         has_moved = gateway_id != self._runner.scheduler_id
         loaded_blocks = [] if has_moved or self._is_draining or self._is_spool_full else list(self._blocks)
-        max_job_size = JobSize(self._node.config.get_job_memory_limit_bytes(), self._node.config.max_spool_bytes)
+        max_job_size = JobSize(self._runner.get_memory_limit_bytes(), self._node.config.max_spool_bytes)
         return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections), max_job_size, has_moved)
 
     def _send_status(self) -> None:
@@ -232,3 +259,7 @@ class Worker:
 
     async def _answer_ping(self, _: Connection, __: Ping) -> None:
         return None
+
+
+def _compute_block_bytes(manifest: VerifiedManifest, block_index: int) -> int:
+    return compute_loaded_size_bytes(manifest.content.architecture, manifest.content.blocks[block_index])

@@ -30,8 +30,7 @@ REMOVED_KEYS = ("cell", "charge_screens")  # Earlier releases saved them in file
 RUNTIME_MEMORY_BYTES = 320 << 20  # The interpreter, the compiled kernels, their workspace and a file being loaded.
 # The estimate of a check includes the workspace, and its block has been loaded before the rest is allocated.
 CHECK_RUNTIME_MEMORY_BYTES = 256 << 20
-WEIGHT_SHARE_OF_MEMORY = 2 / 3  # Of a member's usable memory. The rest holds KV caches.
-DEFAULT_MAX_JOB_MEMORY_BYTES = 2 << 30
+WEIGHT_SHARE_OF_MEMORY = 2 / 3  # Of a member's usable memory. Jobs use whatever the weights leave.
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
 _API_URL_PATTERN = re.compile(r"https?://[^/\s]+(/\S*)?")
 _get_machine_memory_bytes = functools.cache(measure_memory_bytes)  # Each job asks.
@@ -58,7 +57,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     metrics_port: Port | None = None
 
     max_memory_bytes: PositiveInt | None = None
-    max_job_memory_bytes: PositiveInt = DEFAULT_MAX_JOB_MEMORY_BYTES  # KV caches and queued steps.
+    max_job_memory_bytes: PositiveInt | None = None  # KV caches and queued steps.
     max_spool_bytes: PositiveInt = 8 << 30  # Evidence on disk, at members and gateways.
     max_cores: Annotated[int, Meta(ge=1, le=1024)] | None = None  # By default, all of the machine or cgroup.
     member_niceness: Annotated[int, Meta(ge=0, le=19)] = 10  # Other programs get 90% of a contended core.
@@ -123,9 +122,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def get_core_count(self) -> int:
         return self.max_cores or measure_core_count()
 
-    def get_job_memory_limit_bytes(self) -> int:
-        """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""
-        return min(self.max_job_memory_bytes, round(self.get_usable_memory_bytes() * (1 - WEIGHT_SHARE_OF_MEMORY)))
+    def get_job_memory_limit_bytes(self, weight_bytes: int) -> int:
+        return compute_job_memory_limit_bytes(self.get_usable_memory_bytes(), weight_bytes, self.max_job_memory_bytes)
 
     def get_advertised_host(self) -> str:
         return self.advertised_host or self.listen_host
@@ -142,6 +140,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
         scheme = "https" if self.uses_api_tls else "http"
         host = self.get_advertised_host() if self.api_host in WILDCARD_HOSTS else self.api_host
         return f"{scheme}://{format_address(host, self.api_port)}"
+
+
+def compute_job_memory_limit_bytes(usable_bytes: int, weight_bytes: int, max_job_memory_bytes: int | None) -> int:
+    """Return the memory for a member's jobs. Placement keeps `weight_bytes` within WEIGHT_SHARE_OF_MEMORY."""
+    free_bytes = max(usable_bytes - weight_bytes, round(usable_bytes * (1 - WEIGHT_SHARE_OF_MEMORY)))
+    return min(free_bytes, max_job_memory_bytes or free_bytes)
 
 
 def parse_address(text: str, name: str = "address") -> NodeAddress:

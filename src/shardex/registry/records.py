@@ -1,6 +1,7 @@
 """The rows of the registry. Times are Unix times."""
 
 import enum
+import sys
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -17,12 +18,14 @@ class BlockId(Struct, frozen=True, array_like=True, order=True, gc=False):
 
 
 class Capacity(Struct, frozen=True, gc=False):
-    """What a member offers. The member states it, so it affects placement and nothing else."""
+    """What a member offers. The member states it, so it affects only placement and the listed context lengths."""
 
     memory_bytes: Annotated[int, Meta(ge=0)]
     disk_bytes: Annotated[int, Meta(ge=0)]
     core_count: Annotated[int, Meta(ge=1, le=1024)] = 1
     is_outbound_only: bool = False
+    max_job_memory_bytes: Annotated[int, Meta(ge=1)] | None = None
+    max_spool_bytes: Annotated[int, Meta(ge=0)] = sys.maxsize
 
 
 class MemberRecord(Struct, frozen=True, gc=False):

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
+from shardex.gateway.frontend.context_limits import ContextLimits
 from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.responses import create_json_response
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
@@ -31,6 +32,7 @@ class ModelRoutes:
         self._engine = engine
         self._tokenizers = tokenizers
         self._coverage = coverage
+        self._context_limits = ContextLimits(node.registry, engine.auditor.judges.status)
         self._forwarder = forwarder
 
     async def list_models(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
@@ -40,9 +42,19 @@ class ModelRoutes:
         return create_json_response(self._describe_model(self.resolve_model(request.match_info["name"])))
 
     def describe_models(self) -> list[dict[str, Any]]:
+        return [self._describe_model(manifest) for manifest in self._list_manifests()]
+
+    def summarize_models(self) -> list[dict[str, Any]]:
+        """Like `describe_models`, without `context_length`, which takes a pass over all members."""
+        return [self._summarize_model(manifest) for manifest in self._list_manifests()]
+
+    def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
+        return self._summarize_model(manifest) | {"context_length": self._context_limits.get_context_length(manifest)}
+
+    def _list_manifests(self) -> list[VerifiedManifest]:
         names = {manifest.content.name for manifest in self._node.registry.list_current_manifests()}
         manifests = filter(None, map(self._select_manifest, sorted(names)))
-        return [self._describe_model(manifest) for manifest in manifests if not self._node.trust.is_revoked(manifest)]
+        return [manifest for manifest in manifests if not self._node.trust.is_revoked(manifest)]
 
     async def wait_for_renewal(self) -> None:
         """A lease that expired during a pause of this process is being renewed, so wait until the recovery ends."""
@@ -108,7 +120,7 @@ class ModelRoutes:
                 return True
         return False
 
-    def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
+    def _summarize_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
         content = manifest.content
         return {
             "id": content.name,
@@ -117,7 +129,7 @@ class ModelRoutes:
             "owned_by": content.signer_id,
             "manifest_id": manifest.manifest_id,
             "is_servable": self._is_servable(manifest) and not self._is_blocked(manifest),
-            "context_length": content.architecture.context_length,
+            "model_context_length": content.architecture.context_length,
             "kv_dtype": content.contract.get_kv_dtype(),
             "vocabulary_size": content.architecture.vocabulary_size,
             "credit_per_token": content.credit_per_token * len(content.blocks),

@@ -98,7 +98,7 @@ class Api:
         dispatcher = Dispatcher(node, engine, self._coverage, forwarder)
         self._completions = CompletionRoutes(self._models, engine, tokenizers, dispatcher, metrics, node.trust)
         self._ledger = LedgerRoutes(node, ledger_reader)
-        self.health = HealthMonitor(node, engine, self._models.describe_models)
+        self.health = HealthMonitor(node, engine, self._models.summarize_models)
         self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
