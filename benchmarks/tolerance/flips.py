@@ -6,6 +6,9 @@ A gradient search finds two rows on which one element of the first row's key dec
 them. Each copy of the first row is varied until the member, whose drift the attacker knows, rounds that element
 to the other code than the reference does. So the flips add up over the positions. The production judge then
 judges the member, with all of its flip noise and with parts of it. The exit status is 1 if the first convicts.
+
+`--forced-counts` measures the margin too. At every position, that many elements are flipped by force, whatever
+their distance from a boundary: those that move the last output the most, and all in the same direction.
 """
 
 import argparse
@@ -23,7 +26,7 @@ from transformers import AttentionInterface
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
 from benchmarks.tolerance.inputs import BLOCK_COUNT, Model
-from benchmarks.tolerance.members import TransformersBlock
+from benchmarks.tolerance.members import TransformersBlock, round_to_integers
 from shardex.audit import judge
 from shardex.audit.verdict import Verdict
 from shardex.model.arrays import Array
@@ -37,6 +40,7 @@ from shardex.model.wire import encode_states
 
 SEARCH_GAIN = 30  # Scales every error of the search, so that float32 resolves it.
 SEARCH_RUN_COUNT = 6
+POWER_ITERATION_COUNT = 5
 TARGET_SCORE = 2e-3
 CANDIDATE_COUNT = 512  # Per position. About 3% of them flip.
 # The methods of `FlipNoise` that each variant of the judge lacks.
@@ -129,6 +133,33 @@ class Victim:
         return JobInput(b"".join(parts), len(parts), Sampling())
 
 
+def force_flips(model: Model, block: Block, job: JobInput, flip_count: int) -> bytes:
+    """Return the output of `job` with the worst `flip_count` flips per position in the first layer."""
+    architecture, states = block.manifest.architecture, torch.tensor(block.embed_input(job.payload))[None]
+    shape = (1, architecture.kv_head_count, states.shape[1], architecture.head_size)
+    flips = torch.zeros(2, *shape, requires_grad=True)
+
+    def attend(module, queries, keys, values, *arguments, **options):
+        heads = torch.stack([keys, values])
+        heads = heads + (round_to_integers(16, heads) - heads).detach()
+        if module.layer_idx == block.layout.start_layer:
+            heads = heads + flips * heads.abs().amax(-1, keepdim=True).detach() / MAX_CODE
+        return sdpa_attention_forward(module, queries, *heads, *arguments, **options)
+
+    AttentionInterface.register("forced_flips", attend)
+    layers = TransformersBlock(block, model.tensors, "forced_flips")
+    outputs = layers.compute_states(states)[0]
+    exact, direction = outputs[-1].detach(), torch.ones(states.shape[-1])
+    for _ in range(POWER_ITERATION_COUNT):
+        gradients = torch.autograd.grad(outputs[-1] @ direction, flips)[0]
+        magnitudes = gradients.abs()
+        thresholds = magnitudes.movedim(3, 0).flatten(1).topk(flip_count).values[:, -1:]
+        flips.data = gradients.sign() * (magnitudes >= thresholds)
+        outputs = layers.compute_states(states)[0]
+        direction = torch.nn.functional.normalize(outputs[-1].detach() - exact, dim=0)
+    return block.encode_output(job, outputs.detach().numpy()[block.layout.get_first_output_position(job) :])
+
+
 @contextlib.contextmanager
 def remove_flip_noise(method_names: tuple[str, ...]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
@@ -150,16 +181,9 @@ def measure_max_ratio(block: Block, claims: list[tuple[JobInput, bytes]]) -> flo
     return max(ratios)
 
 
-def measure_attack(
-    model: Model, block_index: int, repeat_count: int, job_count: int, step_count: int, seed: int
-) -> dict[str, float]:
+def judge_claims(block: Block, claims: list[tuple[JobInput, bytes]]) -> dict[str, float]:
     """Return the number of convictions and the largest ratio, by variant of the judge."""
-    generator, block, victim = np.random.default_rng(seed), model.blocks[block_index], Victim(model, block_index)
-    torch.manual_seed(seed)
-    natural_job = model.create_job_source(block_index, "natural", generator)(1)[0]
-    rows = search_rows(model, block, block.embed_input(natural_job.payload)[-2:], repeat_count, step_count)
-    jobs = [victim.create_job(rows, repeat_count, generator) for _ in range(job_count)]
-    claims, results = list(zip(jobs, victim.block.replay(jobs), strict=True)), {}
+    results = {}
     for name, method_names in JUDGE_VARIANTS.items():
         with remove_flip_noise(method_names):
             results[f"{name}_conviction_count"] = sum(each.is_mismatch for each in judge.judge_jobs(block, claims))
@@ -167,11 +191,22 @@ def measure_attack(
     return results
 
 
+def search_jobs(
+    model: Model, victim: Victim, repeat_count: int, job_count: int, step_count: int, seed: int
+) -> list[JobInput]:
+    generator, block = np.random.default_rng(seed), model.blocks[victim.block.block_index]
+    torch.manual_seed(seed)
+    natural_job = model.create_job_source(block.block_index, "natural", generator)(1)[0]
+    rows = search_rows(model, block, block.embed_input(natural_job.payload)[-2:], repeat_count, step_count)
+    return [victim.create_job(rows, repeat_count, generator) for _ in range(job_count)]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model_directory", type=Path)
     parser.add_argument("--block-indices", nargs="+", type=int, choices=range(1, BLOCK_COUNT), default=[1, 3])
     parser.add_argument("--repeat-counts", nargs="+", type=int, default=[1, 64])
+    parser.add_argument("--forced-counts", nargs="*", type=int, default=[])
     parser.add_argument("--seeds", nargs="+", type=int, default=[0])
     parser.add_argument("--job-count", type=int, default=32, help="per search")
     parser.add_argument("--step-count", type=int, default=1000, help="of each search")
@@ -179,9 +214,18 @@ def main() -> None:
     arguments = parser.parse_args()
     model, conviction_count = Model(arguments.model_directory, arguments.wire_dtype), 0
     for seed, index, count in itertools.product(arguments.seeds, arguments.block_indices, arguments.repeat_counts):
-        results = measure_attack(model, index, count, arguments.job_count, arguments.step_count, seed)
-        print(json.dumps({"seed": seed, "block_index": index, "repeat_count": count} | results), flush=True)
+        block, victim = model.blocks[index], Victim(model, index)
+        case = {"seed": seed, "block_index": index, "repeat_count": count}
+        jobs = search_jobs(model, victim, count, arguments.job_count, arguments.step_count, seed)
+        results = judge_claims(block, list(zip(jobs, victim.block.replay(jobs), strict=True)))
+        print(json.dumps(case | results), flush=True)
         conviction_count += results["production_conviction_count"]
+        (natural_job,) = model.create_job_source(index, "long", np.random.default_rng(seed))(1)
+        for flip_count, job in itertools.product(arguments.forced_counts, (jobs[0], natural_job)):
+            results = judge_claims(block, [(job, force_flips(model, block, job, flip_count))])
+            print(
+                json.dumps(case | {"forced_count": flip_count, "is_natural": job is natural_job} | results), flush=True
+            )
     sys.exit(conviction_count > 0)
 
 
