@@ -176,7 +176,8 @@ def measure_max_ratio(block: Block, claims: list[tuple[JobInput, bytes]]) -> flo
         ratios.append(float((scores / tolerances).max()))
         return Verdict(False, False, 0.0, "")
 
-    with mock.patch.multiple(judge, create_verdict=record_ratios, find_outliers=lambda *_: np.True_):
+    changes = {"create_verdict": record_ratios, "find_outliers": lambda *_: np.True_, "MIN_CONCLUSIVE_RUN_COUNT": 99}
+    with mock.patch.multiple(judge, **changes):
         judge.judge_jobs(block, claims)
     return max(ratios)
 

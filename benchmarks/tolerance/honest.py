@@ -136,6 +136,7 @@ def main() -> None:
         for (_, family, _, _), tally in zip(tasks, executor.map(run, tasks), strict=True):
             tallies[family].add(tally)
             tallies["total"].add(tally)
+            print(f"{family}: {dict(tallies['total'].counts)}", file=sys.stderr, flush=True)
     for family in (*FAMILIES, "total"):
         print(json.dumps({"family": family} | vars(tallies[family])))
     sys.exit(tallies["total"].counts["convictions"] > 0)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from benchmarks.tolerance.cheats import CHEATS
 from benchmarks.tolerance.inputs import search_zero_update
 from benchmarks.tolerance.members import ATTENTION_NAMES, TransformersBlock
+from shardex.audit import judge
 from shardex.audit.judge import BIAS_SIGNS, estimate_working_memory_bytes, judge_jobs, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
@@ -326,8 +327,8 @@ def test_version_1_evidence_allows_either_token_of_a_tie(model):
     assert not judge_jobs(case.block, claims, has_exact_tokens=False)[0].is_mismatch
 
 
-def count_attention_queries(monkeypatch, case):
-    """Return the queries, over all layers and runs, with which the reference convicts a last block of a skip."""
+def count_attention_queries(monkeypatch, case, update_share=0.0):
+    """Return the queries, over all layers and runs, with which the reference convicts a last block's scaled update."""
     attend, query_counts = layer.attend, []
 
     def count_queries(queries, *arguments):
@@ -335,22 +336,23 @@ def count_attention_queries(monkeypatch, case):
         return attend(queries, *arguments)
 
     monkeypatch.setattr(layer, "attend", count_queries)
-    if not case.judge(case.block.encode_output(case.job, case.block.embed_input(case.job.payload)[-1:])).is_mismatch:
-        pytest.fail("the skipped block was not a mismatch")
+    row = case.block.embed_input(case.job.payload)[-1]
+    assert case.judge(case.alter_state(-1, lambda state: row + update_share * (state - row))).is_mismatch
     return sum(query_counts)
 
 
-def test_conviction_computes_the_last_layer_only_for_the_wrong_position(model, monkeypatch):
+@pytest.mark.parametrize(("update_share", "min_count", "max_count"), [(0, 10, 10), (0.998, 14, len(BIAS_SIGNS))])
+def test_smaller_error_needs_more_runs_of_only_its_row(model, monkeypatch, update_share, min_count, max_count):
     rows = np.random.default_rng(0).standard_normal((600, 128))
     case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
-    assert count_attention_queries(monkeypatch, case) == 1 + len(BIAS_SIGNS)
+    assert min_count <= count_attention_queries(monkeypatch, case, update_share) - 1 <= max_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="conviction-takes-minutes: inner layers run the whole prompt 33 times"
-)
-def test_conviction_after_a_prompt_recomputes_it_only_a_few_times(tmp_path, monkeypatch):
+@pytest.mark.parametrize("kv_dtype", ["float32", "int16"])
+def test_conviction_after_a_prompt_recomputes_it_only_a_few_times(tmp_path, monkeypatch, kv_dtype):
     write_standin(tmp_path, "small", 0)
-    model, rows = open_model(tmp_path, 4), np.random.default_rng(0).standard_normal((64, 256))
+    model, rows = open_model(tmp_path, 4, kv_dtype=kv_dtype), np.random.default_rng(0).standard_normal((64, 256))
     case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
-    assert count_attention_queries(monkeypatch, case) <= 15 * len(rows)
+    assert count_attention_queries(monkeypatch, case) <= 12 * len(rows)
+    monkeypatch.setattr(judge, "_MAX_LINEAR_NORM_ERROR", 1e-6)
+    assert count_attention_queries(monkeypatch, case) > len(BIAS_SIGNS) * len(rows)

@@ -25,6 +25,6 @@ def test_threaded_reference_product_equals_the_serial_one(monkeypatch):
 def test_noisy_product_in_the_kernels_is_reproducible_and_has_three_errors(row_count):
     generator = np.random.default_rng(0)
     (values, weights), inputs = create_matrix(generator), generator.standard_normal((row_count, 70), np.float32)
-    product, repeated = (weights.multiply_rows(inputs, NoisyMatmul(Drift(1e-3, b"seed"), 0)) for _ in range(2))
+    product, repeated = (weights.multiply_rows(inputs, NoisyMatmul(Drift(1e-3, b"seed"), 1)) for _ in range(2))
     np.testing.assert_array_equal(product, repeated)
     assert (product - inputs @ values.T).std() / product.std() == pytest.approx(3**0.5 * 1e-3, rel=0.1)

@@ -34,6 +34,11 @@ from shardex.model.layout import compute_kv_size_bytes, compute_loaded_size_byte
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
+# From this run on, a gross error may convict. In fewer runs, float32 could round all the noise away.
+MIN_CONCLUSIVE_RUN_COUNT = 10
+_EARLY_STOP_PROBABILITY = 1e-17  # Per run and token, for an honest member.
+_MAX_HONEST_ERROR = 6  # In standard deviations of the noise.
+_MAX_LINEAR_NORM_ERROR = 0.1
 SUSPICION_RUN_COUNT = 3  # An honest output is almost never an outlier after these runs, whatever its input.
 
 # Called with a job that is still an outlier after SUSPICION_RUN_COUNT noisy runs. The other runs may take minutes.
@@ -212,7 +217,26 @@ def _judge_adaptively(
             decided_count = min(decided_count, router.count_decided_positions(noisy_router, TOLERANCE_FACTOR))
         tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
+        if not routing.digests:  # With experts, each further run may show that a choice was a tie.
+            early_tolerances = _compute_early_tolerances(tolerances, float(sketches.errors.max()), run_index + 1)
+            if ((scores > early_tolerances) & find_outliers(scores, tolerances)).any():
+                scores = np.where(scores > early_tolerances, scores, 0)
+                break
     return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
+
+
+def _compute_early_tolerances(tolerances: Array, norm_error: float, run_count: int) -> Array:
+    """Return the scores above which a token convicts without the remaining runs.
+
+    A sum of uniform errors has a density of at most 1 / (sqrt(6) deviations). So all runs are `factor` times smaller
+    than an honest error with at most _EARLY_STOP_PROBABILITY. That holds while errors are linear, so no norm may leave
+    its linear range at `factor` times its error either.
+    """
+    factor = _MAX_HONEST_ERROR * 2 / math.sqrt(6) * _EARLY_STOP_PROBABILITY ** (-1 / run_count)
+    if run_count < MIN_CONCLUSIVE_RUN_COUNT or factor * norm_error > _MAX_LINEAR_NORM_ERROR:
+        return np.full_like(tolerances, np.inf)
+    early_tolerances: Array = tolerances * (factor / TOLERANCE_FACTOR)
+    return early_tolerances
 
 
 def find_outliers(scores: Array, tolerances: Array) -> Array:

@@ -27,11 +27,18 @@ class Drift:
         signs: Array = self._draw_bits(shape).view(np.int8) * 2 - 1
         return signs
 
-    def draw_uniform(self, shape: tuple[int, ...]) -> Array:
-        """Return float32 values in (-1, 1)."""
-        integers = np.frombuffer(self._draw_bytes(2 * math.prod(shape)), "<i2").reshape(shape)
-        values: Array = (integers + np.float32(0.5)) * np.float32(2**-15)
+    def draw_uniform(self, shape: tuple[int, ...], rms: float = 1.0) -> Array:
+        """Return float32 values around 0. Unlike signs, a few of them almost never cancel exactly."""
+        integers = np.frombuffer(self._draw_bytes(math.prod(shape)), np.int8).reshape(shape)
+        values: Array = integers + np.float32(0.5)
+        values *= np.float32(rms * 3**0.5 / 128)
         return values
+
+    def draw_noise_factors(self, shape: tuple[int, ...]) -> Array:
+        """Like `draw_factors`, with uniform errors whose RMS is `relative_error`."""
+        factors = self.draw_uniform(shape, self.relative_error)
+        factors += 1
+        return factors
 
     def _draw_bits(self, shape: tuple[int, ...]) -> Array:
         bit_count = math.prod(shape)
@@ -44,7 +51,7 @@ class Drift:
 
 
 class NoisyMatmul:
-    """`np.matmul` with three relative errors, each as large as the drift, to cover any honest kernel.
+    """`np.matmul` with three relative errors, each with the drift as its RMS, to cover any honest kernel.
 
     Each element of the left operand gets one, which stands for accumulation error: that is proportional to the
     summands, so it is large where they cancel. Each element of the product gets one. Each row of the product gets
@@ -60,10 +67,10 @@ class NoisyMatmul:
 
     def apply_product(self, left: Array, multiply: Callable[[Array], Array]) -> Array:
         """Like a call, with `multiply` in place of the product with `right`."""
-        product = multiply(left * self.drift.draw_factors(left.shape))
-        product *= self.drift.draw_factors(product.shape)
+        product = multiply(left * self.drift.draw_noise_factors(left.shape))
+        product *= self.drift.draw_noise_factors(product.shape)
         if self._bias_sign:
             product *= 1 + self._bias_sign * self.drift.relative_error
         else:
-            product *= self.drift.draw_factors((product.shape[-2], 1))
+            product *= self.drift.draw_noise_factors((product.shape[-2], 1))
         return product

@@ -1,8 +1,8 @@
 """The int16 KV cache in the reference implementation, and the judge's noise for it.
 
 A key or value near the middle between two codes rounds either way on honest machines. Such a **flip** is an error of
-a whole step, and a noisy run that only rounds may never repeat it. So every noisy run has three errors. Each is a
-fixed share of a step, and its signs depend on no rounding, so an input cannot make them cancel.
+a whole step, and a noisy run that only rounds may never repeat it. So every noisy run has three errors. The RMS of each
+is a fixed share of a step, and its signs depend on no rounding, so an input cannot make them cancel.
 
 - Each key and value element moves independently. That covers a few flips.
 - Each channel of the values moves alike at all positions. That covers flips of values that add up over positions,
@@ -44,8 +44,8 @@ class FlipNoise:
 
     def perturb_heads(self, keys: Array, values: Array, key_steps: Array, value_steps: Array, positions: slice) -> None:
         """Add errors to the rounded `keys` and `values` of `positions`."""
-        keys += FLIP_SHARE * key_steps * self._drift.draw_signs(keys.shape)
-        values += FLIP_SHARE * value_steps * (self._drift.draw_signs(values.shape) + self._value_signs)
+        keys += FLIP_SHARE * key_steps * self._drift.draw_uniform(keys.shape)
+        values += FLIP_SHARE * value_steps * (self._drift.draw_uniform(values.shape) + self._value_signs)
         self._key_steps[:, :, positions], self._projections[:, :, positions] = key_steps, values @ self._direction
 
     def perturb_weights(self, queries: Array, weights: Array, sums: Array, positions: slice) -> None:
