@@ -40,6 +40,8 @@ class ProtocolError(ShardexError):
 class UnavailableError(ShardexError):
     """A temporary failure with no party at fault; the operation may be retried."""
 
+    is_during_takeover = False  # The duty is moving to another node, so the caller may wait for it.
+
 
 class OverloadedError(UnavailableError):
     """A bounded queue or quota is full."""

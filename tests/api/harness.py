@@ -27,13 +27,13 @@ from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
 from shardex.gateway.scheduler.demand import DemandMeter
 from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord
 from shardex.model.checkpoints.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
-from shardex.node.messages import GetApiAuthority
 from shardex.node.metrics import NodeMetrics
 from shardex.node.runtime import create_service_record
 from shardex.registry.access import add_api_key
@@ -46,6 +46,7 @@ from shardex.trust.api_certificates import ApiAuthority
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
 from shardex.trust.state import TrustState
+from tests.support import wait_until
 
 MODEL_NAME = "standin-0"
 MEMBER_ID = "ab" * 32
@@ -91,7 +92,7 @@ class ScriptedEngine:
         """Every request fits."""
 
     def abort_requests(self, error: Exception) -> None:
-        """Only the requests that it forwards outlast a test's drain."""
+        """Only the streams of other schedulers outlast a test's drain."""
 
     def create_request_id(self) -> str:
         return f"request-{next(self._request_numbers)}"
@@ -193,13 +194,15 @@ async def register_gateway(gateway: Gateway) -> None:
     await node.registry.refresh()
 
 
+async def wait_for_link(frontend: Gateway, scheduler: Gateway):
+    link = frontend.api._links.get_link(scheduler.node.node_id)
+    await wait_until(link.is_reachable)
+    return link
+
+
 async def register_scheduler(gateway: Gateway, manifest) -> None:
     await register_gateway(gateway)
     await register_partition(gateway.node.registry, manifest, gateway.node.node_id)
-
-
-async def call_coordinator(request: GetApiAuthority) -> str:
-    return API_AUTHORITY.create_root_pem()
 
 
 @contextlib.contextmanager
@@ -223,13 +226,15 @@ async def start_gateway(
         registry=registry,
         trust=TrustState(),
         metrics=NodeMetrics(),
-        link=SimpleNamespace(pool=SimpleNamespace(connections={}), call=call_coordinator),
+        link=SimpleNamespace(pool=SimpleNamespace(connections={})),
         swarm=SimpleNamespace(fetch=lambda *_: asyncio.sleep(0), release=lambda *_: None),
         cache=SimpleNamespace(read_file=lambda _, file: model.files[file.path].read(0, file.size_bytes)),
     )
     node.trust.extend_lease(get_monotonic_s() + 3600)
     with open_endpoint(identity) as node.endpoint:
         engine = create_engine(node)
-        async with serve_api(node, engine, create_reader(registry.store, registry, endpoint=None)) as api:
+        async with serve_api(
+            node, StreamServer(node, engine), create_reader(registry.store, registry, endpoint=None)
+        ) as api:
             await api.refresh()
             yield Gateway(node.config.get_api_url(), engine, node, api)

@@ -14,9 +14,9 @@ from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.epochs import Epochs
 from shardex.gateway.frontend import access, large_bodies, ledger_routes
-from shardex.gateway.frontend.access import FairShare
-from shardex.gateway.scheduler.auditing.epochs import Epochs
+from shardex.gateway.scheduler.serving.fair_share import FairShare
 from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings
 from shardex.shared_query import SharedQuery
@@ -185,7 +185,7 @@ def test_account_that_fills_model_is_held_to_its_share(monkeypatch):
     for _ in range(10):
         fair_share.acquire("model", "light")
     fair_share.acquire("other-model", "heavy")
-    monkeypatch.setattr(access, "get_monotonic_s", lambda: float("inf"))
+    monkeypatch.setattr("shardex.gateway.scheduler.serving.fair_share.get_monotonic_s", lambda: float("inf"))
     fair_share.acquire("model", "heavy")
 
 

@@ -1,4 +1,4 @@
-"""/v1/responses and /v1/messages through their SDKs, served directly and forwarded."""
+"""/v1/responses and /v1/messages through their SDKs, with a local and a remote scheduler."""
 
 import json
 
@@ -19,18 +19,18 @@ MESSAGE = {"model": MODEL_NAME, "messages": [USER_MESSAGE], "max_tokens": 300}
 RESPONSE_TOOL = {"type": "function", "name": "echo", "parameters": ECHO_SCHEMA, "strict": False}
 MESSAGE_TOOL = {"name": "echo", "input_schema": ECHO_SCHEMA, "cache_control": {"type": "ephemeral"}}
 HEADERS = {"X-Api-Key": API_KEYS["alice"]}
-forwarded_or_not = pytest.mark.parametrize("is_forwarded", [False, True])
+local_or_remote = pytest.mark.parametrize("is_remote", [False, True])
 
 
 @pytest.fixture
-def is_forwarded():
+def is_remote():
     return False
 
 
 @pytest.fixture
-async def engine(registry, packed_model, gateway, is_forwarded):
+async def engine(registry, packed_model, gateway, is_remote):
     """The engine that serves the requests to `gateway`."""
-    if not is_forwarded:
+    if not is_remote:
         yield gateway.engine
         return
     async with start_gateway(registry, packed_model) as remote:
@@ -100,7 +100,7 @@ def write_loop(model):
     return [reply, model.write_answer("Done.", "It is 4.")]
 
 
-@forwarded_or_not
+@local_or_remote
 @pytest.mark.parametrize("is_streamed", [False, True])
 async def test_responses_tool_loop(model, gateway, engine, responses, is_streamed):
     engine.scripts, options = write_loop(model), {"tools": [RESPONSE_TOOL], "instructions": "Rule."}
@@ -118,7 +118,7 @@ async def test_responses_tool_loop(model, gateway, engine, responses, is_streame
     assert engine.requests[1].prompt_token_ids == await render_chat_loop(gateway, engine)
 
 
-@forwarded_or_not
+@local_or_remote
 @pytest.mark.parametrize("is_streamed", [False, True])
 async def test_messages_tool_loop(model, gateway, engine, messages, is_streamed):
     engine.scripts, options = write_loop(model), {"tools": [MESSAGE_TOOL], "system": "Rule."}
@@ -201,7 +201,7 @@ async def test_options_reach_the_engine(model, engine, responses, messages):
     assert results == [(True, 0.5, True), (True, 1.0, False)] * 2
 
 
-@forwarded_or_not
+@local_or_remote
 async def test_errors_have_the_shape_of_their_api(model, engine, responses, messages):
     engine.scripts = [[OverloadedError("full")], [400, RevokedError("revoked now")]] * 2
     with pytest.raises(openai.RateLimitError):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import json
 import socket
 import ssl
@@ -16,17 +15,15 @@ from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
-from shardex.gateway.frontend import delivery_reports, server
+from shardex.gateway.frontend import server
 from shardex.gateway.frontend.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.frontend.output import OutputBuffer
-from shardex.gateway.frontend.streaming import EventStream
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
 from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
-from shardex.trust.identity import Identity
-from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_gateway, register_scheduler, start_gateway
+from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_scheduler, start_gateway, wait_for_link
 from tests.support import wait_until
 
 TOKEN_ID = 500
@@ -95,6 +92,7 @@ class Exchange:
             mock.patch("shardex.gateway.scheduler.engine.Auditor"),
         ):
             self.engine = engine = Engine(node)
+        engine.is_changing_owner = lambda _: False
         engine.chains.prefixes.find_prefix.return_value = None
         engine.chains.start_attempt = self._start_attempt
         engine.chains.admission.get_reservation = engine.admission.get_reservation
@@ -161,13 +159,13 @@ def uses_tls():
     return False
 
 
-@pytest.fixture
-def is_forwarded():
-    return False
+@pytest.fixture(params=[False, True], ids=["local", "remote"])
+def is_remote(request):
+    return request.param
 
 
 @pytest.fixture
-async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwarded):
+async def exchange(registry, packed_model, certificate_file, uses_tls, is_remote):
     exchange, settings = Exchange(), {"api_certificate_file": certificate_file} if uses_tls else {}
     async with start_gateway(registry, packed_model) as gateway, ApiClient([gateway.url], API_KEYS["admin"]) as admin:
         await admin.post_json("/v1/grants", {"account_id": "alice", "credit": 10**9, "grant_id": "grant"})
@@ -175,15 +173,12 @@ async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwar
         gateway = await exchange.server_resources.enter_async_context(
             start_gateway(registry, packed_model, exchange.create_engine, **settings)
         )
-        if is_forwarded:
+        exchange.server = exchange.frontend = gateway
+        if is_remote:
             await register_scheduler(gateway, packed_model.manifest)
-            forwarder = await resources.enter_async_context(start_gateway(registry, packed_model, **settings))
-            await register_gateway(forwarder)
-            await wait_until(
-                lambda: gateway.node.endpoint.connections and forwarder.api._forwarder._reporter._gateways.connections
-            )
-            exchange.server = gateway
-            exchange.forwarder, exchange.config, forwarder.engine.has_chain = forwarder, forwarder.node.config, False
+            frontend = await resources.enter_async_context(start_gateway(registry, packed_model, **settings))
+            exchange.frontend, exchange.config, frontend.engine.has_chain = frontend, frontend.node.config, False
+        exchange.link = await wait_for_link(exchange.frontend, gateway)
         await exchange.engine.writer.start()
         exchange.writing = asyncio.create_task(exchange.engine.writer.run())
         yield exchange
@@ -196,7 +191,6 @@ def count_tokens(response):
     return response.count(b'"token_ids":[%d]}]}\n\n' % TOKEN_ID)
 
 
-@pytest.mark.parametrize("is_forwarded", [False, True])
 @pytest.mark.parametrize("uses_tls", [False, True])
 @pytest.mark.parametrize("error", [None, RevokedError("revoked")])
 async def test_slow_client_gets_and_pays_for_every_token_and_holds_no_capacity(exchange, error):
@@ -219,17 +213,16 @@ async def test_queued_tokens_of_an_untrusted_model_are_neither_sent_nor_charged(
         await wait_until(lambda: not exchange.engine.admission.running_count)
     with mock.patch.object(exchange.trust, "require", side_effect=error):
         exchange.trust._notify_listeners()
-    response = await exchange.read_response()
-    assert count_tokens(response) == await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
+    paid_count, response = await exchange.wait_for_paid_count(), await exchange.read_response()
+    assert count_tokens(response) == paid_count < TOKEN_COUNT / 2
     assert b"untrusted" in response.split(b"\n\n")[-2]
 
 
-@pytest.mark.parametrize("is_forwarded", [False, True])
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_client_that_disconnects_does_not_pay_for_queued_tokens(exchange, is_complete):
     attempt = await exchange.start_stream()
     attempt.emit_tokens(TOKEN_COUNT - 2 + is_complete)
-    await asyncio.sleep(0.2)  # A forwarding gateway takes what it can.
+    await asyncio.sleep(0.2)  # The front end takes what it can.
     exchange.connection.close()
     assert 0 < await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
 
@@ -256,14 +249,19 @@ async def test_stopping_gateway_charges_what_a_slow_client_receives(monkeypatch,
 
 @pytest.mark.parametrize(
     ("limit_name", "limit", "max_unpaid_count"),
-    [("sink.MAX_UNSENT_TOKEN_COUNT", 100, 100), ("streaming.SEND_TIMEOUT_S", 0.01, TOKEN_COUNT)],
+    [
+        ("scheduler.serving.sink.MAX_UNSENT_TOKEN_COUNT", 100, 100),
+        ("frontend.streaming.SEND_TIMEOUT_S", 0.01, TOKEN_COUNT),
+    ],
 )
 async def test_client_that_does_not_read_gets_bounded_unpaid_work(
     monkeypatch, exchange, limit_name, limit, max_unpaid_count
 ):
-    monkeypatch.setattr(f"shardex.gateway.frontend.{limit_name}", limit)
+    monkeypatch.setattr(f"shardex.gateway.{limit_name}", limit)
     attempt = await exchange.start_stream()
-    attempt.emit_tokens(TOKEN_COUNT)
+    while not attempt.ended.done():
+        attempt.emit_tokens(25)
+        await asyncio.sleep(0.04)  # For their acknowledgement.
     paid_count = await exchange.wait_for_paid_count()
     assert 0 < attempt.committed_count - paid_count <= max_unpaid_count
     response = await exchange.read_response()
@@ -319,7 +317,7 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
     async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, **fields)):
         if fault == "disconnect":
             exchange.connection.close()
-            await wait_until(lambda: not engine._waiters)
+            await wait_until(lambda: not exchange.link.streams and (is_sent or not engine._waiters))
         else:
             if fault == "stop":
                 engine.abort_requests(UnavailableError("stopping"))
@@ -423,215 +421,12 @@ async def read_provisional_charges(exchange, registry):
     return [charge for charges in state.provisional_charges.values() for charge in charges.values()]
 
 
-@pytest.mark.parametrize("is_forwarded", [False, True])
 @pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
 async def test_sent_answer_is_confirmed(exchange, registry, fields):
     (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
     assert b'"finish_reason":"length"' in await exchange.read_response()
     assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (exchange.final_records[0].added_credit, 5)
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
-async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatch, exchange, registry, fields):
-    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
-    monkeypatch.setattr("aiohttp.ClientResponse.read", mock.AsyncMock(side_effect=TimeoutError))
-    monkeypatch.setattr("shardex.gateway.frontend.forwarding._iterate_events", mock.Mock(side_effect=TimeoutError))
-    (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
-    assert b"lost the gateway" in await exchange.read_response()
-    assert await read_provisional_charges(exchange, registry) == []
-    assert await read_net_credits(exchange, registry) == (0, 0)
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_answer_whose_forwarder_never_reports_is_orphaned(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.frontend.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1)
-    monkeypatch.setattr(exchange.forwarder.api._forwarder._reporter, "_add_change", mock.Mock())
-    (await exchange.send_request(max_tokens=5)).emit_tokens(5)
-    await exchange.read_response()
-    assert [charge.is_orphaned for charge in await read_provisional_charges(exchange, registry)] == [True]
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_checks_do_not_wait_for_a_silent_forwarder(monkeypatch, exchange):
-    monkeypatch.setattr("shardex.gateway.frontend.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1000)
-    monkeypatch.setattr(exchange.forwarder.api._forwarder._reporter, "_add_change", mock.Mock())
-    (await exchange.send_request(max_tokens=5)).emit_tokens(5)
-    await exchange.read_response()
-    start_checks = exchange.engine.auditor.start_checks
-    await wait_until(lambda: start_checks.called, 10)
-    (delivery,) = exchange.server.api._deliveries._deliveries.values()
-    delivery.apply_report(1, True)
-    await wait_until(lambda: not exchange.engine.writer._provisional_requests)
-    start_checks.assert_called_once()
-    assert [job.credit for job in start_checks.call_args.args[1]] == [0]  # So a replica replaces a paid screener.
-
-
-async def start_reported_stream(exchange):
-    """Return the attempt and the serving gateway's delivery, once a first token has been sent and reported."""
-    attempt = await exchange.start_stream()
-    (delivery,) = exchange.server.api._deliveries._deliveries.values()
-    await wait_until(lambda: not delivery.callbacks)
-    return attempt, delivery
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_forwarded_tokens_that_are_never_reported_cost_nothing(monkeypatch, exchange):
-    attempt, delivery = await start_reported_stream(exchange)
-    monkeypatch.setattr(delivery, "apply_report", mock.Mock())
-    attempt.emit_tokens(5)
-    await wait_until(lambda: len(delivery.callbacks) == 5)
-    delivery.expire_callbacks()
-    assert await exchange.wait_for_paid_count() == 1
-    assert b"has stopped reporting" in await exchange.read_response()
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="stopped-gateway-leaves-forwarded-tokens-unpaid: a token is relayed before it is reported",
-)
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_every_relayed_token_is_paid_if_the_connection_for_reports_is_lost(monkeypatch, exchange):
-    attempt, remote_delivery = await start_reported_stream(exchange)
-    reporter = exchange.forwarder.api._forwarder._reporter
-    (delivery,) = reporter._open_deliveries
-    monkeypatch.setattr(type(delivery), "is_paused", lambda _: False)  # As in the first 2 s without a connection.
-    monkeypatch.setattr(reporter, "_gateways", mock.Mock(connections={}))
-    sent_size_bytes = delivery.sent_size_bytes
-    attempt.emit_tokens(5)
-    await wait_until(lambda: len(remote_delivery.callbacks) == 5 and delivery.sent_size_bytes > sent_size_bytes)
-    remote_delivery.expire_callbacks()
-    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count()
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_forwarder_relays_no_token_after_its_lease(exchange):
-    attempt, _ = await start_reported_stream(exchange)
-    (delivery,) = exchange.forwarder.api._forwarder._reporter._open_deliveries
-    delivery.lease_expiry_s = 0
-    attempt.emit_tokens(TOKEN_COUNT)
-    response = await exchange.read_response()
-    assert b"acknowledged no delivery report" in response
-    assert count_tokens(response) == await exchange.wait_for_paid_count() == 1
-
-
-async def fill_forwarded_stream(exchange):
-    """Return the forwarding gateway's delivery, once it holds tokens that the client's socket does not accept."""
-    with mock.patch.object(
-        EventStream, "_wait_for_socket", autospec=True, side_effect=EventStream._wait_for_socket
-    ) as wait:
-        (await exchange.start_stream()).emit_tokens(TOKEN_COUNT - 1)
-        await wait_until(lambda: any(not call.args[0]._remote for call in wait.call_args_list))
-    (delivery,) = exchange.forwarder.api._forwarder._reporter._open_deliveries
-    return delivery
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-@pytest.mark.parametrize("uses_tls", [False, True])
-async def test_forwarder_relays_no_token_after_the_serving_gateway_stops(monkeypatch, exchange):
-    monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", 0)
-    await fill_forwarded_stream(exchange)
-    await exchange.server_resources.aclose()
-    paid_count = await exchange.wait_for_paid_count()
-    response = await exchange.read_response()
-    assert count_tokens(response) == paid_count < TOKEN_COUNT / 2
-    assert b"gateway is stopping" in response.split(b"\n\n")[-2]
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-@pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])
-async def test_forwarder_relays_no_token_of_an_untrusted_model(exchange, error):
-    await fill_forwarded_stream(exchange)
-    with mock.patch.object(exchange.forwarder.node.trust, "require", side_effect=error):
-        response = await exchange.read_response()
-    assert count_tokens(response) == await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
-    assert b"untrusted" in response.split(b"\n\n")[-2]
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_forwarder_checks_the_manifest_that_the_serving_gateway_selected(exchange, packed_model):
-    forwarder, manifest_id = exchange.forwarder, packed_model.manifest.manifest_id
-    forward_request = forwarder.api._forwarder.forward_request
-    other_manifest = copy.copy(packed_model.manifest)
-    forwarder.api._forwarder.forward_request = lambda request, body, gateway_id: forward_request(
-        request, body._replace(manifest=other_manifest), gateway_id
-    )
-    with mock.patch.object(forwarder.node.trust, "require") as require:
-        await exchange.start_stream()
-    assert require.call_args.args[0] is forwarder.node.registry.get_manifest(manifest_id)
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-@pytest.mark.parametrize("is_restarted", [False, True])
-async def test_forwarder_relays_no_token_after_an_unreachable_serving_gateway_stops(
-    monkeypatch, exchange, is_restarted
-):
-    monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", 0)
-    delivery = await fill_forwarded_stream(exchange)
-    reporter, receiver = exchange.forwarder.api._forwarder._reporter, exchange.server.api._deliveries
-    reporter._gateways.close()
-    monkeypatch.setattr(reporter, "_gateways", mock.Mock(connections={}))
-    await exchange.server_resources.aclose()
-    sent_size_bytes = delivery.sent_size_bytes
-    reading = asyncio.create_task(exchange.read_response())
-    await asyncio.sleep(0.2)
-    assert delivery.sent_size_bytes == sent_size_bytes
-    if is_restarted:
-        receiver._deliveries.clear()
-        connection = mock.Mock(call=lambda report, _: receiver._handle_report(mock.Mock(), report))
-        reporter._gateways.connections[exchange.server.node.node_id] = connection
-    else:
-        delivery.lease_expiry_s = 0
-    assert b'"code":"unavailable"' in await reading
-    assert delivery.sent_size_bytes == sent_size_bytes
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_forwarder_continues_once_its_reports_are_acknowledged_again(exchange):
-    attempt, remote_delivery = await start_reported_stream(exchange)
-    reporter = exchange.forwarder.api._forwarder._reporter
-    (delivery,) = reporter._open_deliveries
-    with mock.patch.object(reporter, "_gateways", mock.Mock(connections={})):
-        await wait_until(delivery.is_paused)
-        sent_size_bytes = delivery.sent_size_bytes
-        attempt.emit_tokens(TOKEN_COUNT)
-        await wait_until(lambda: remote_delivery.callbacks)
-        await asyncio.sleep(0.2)
-        assert delivery.sent_size_bytes == sent_size_bytes
-    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == TOKEN_COUNT
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_forwarder_drops_its_queued_tokens_after_its_lease(exchange):
-    delivery = await fill_forwarded_stream(exchange)
-    delivery.lease_expiry_s, sent_size_bytes = 0, delivery.sent_size_bytes
-    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count()
-    assert delivery.sent_size_bytes == sent_size_bytes
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-async def test_acknowledged_heartbeat_renews_the_lease(exchange):
-    await start_reported_stream(exchange)
-    reporter = exchange.forwarder.api._forwarder._reporter
-    (delivery,) = reporter._open_deliveries
-    previous_expiry_s = delivery.lease_expiry_s
-    await reporter._repeat_reports()
-    await wait_until(lambda: delivery.lease_expiry_s > previous_expiry_s)
-
-
-@pytest.mark.parametrize("is_forwarded", [True])
-@pytest.mark.parametrize("is_own_key", [False, True])
-async def test_client_that_imitates_a_forwarder_pays(exchange, registry, is_own_key):
-    identity = Identity.generate()
-    node_id = identity.node_id if is_own_key else exchange.forwarder.node.node_id
-    signature = identity.sign(delivery_reports._SIGNATURE_DOMAIN, b"id").hex()
-    exchange.config = exchange.engine._node.config
-    (await exchange.send_request(f"Shardex-Forwarded: {node_id} id {signature}\r\n", max_tokens=5)).emit_tokens(5)
-    await exchange.read_response()
-    assert await read_provisional_charges(exchange, registry) == []
-    assert await read_net_credits(exchange, registry) == (5, 5)
 
 
 async def test_edges_of_a_record_with_an_unknown_outcome_are_not_released(monkeypatch, exchange, registry):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.gateway.frontend.output import OutputBuffer
-from tests.api.test_billing import exchange, is_forwarded, script_tool_call, uses_tls  # noqa: F401
+from tests.api.test_billing import exchange, is_remote, script_tool_call, uses_tls  # noqa: F401
 from tests.support import wait_until
 
 

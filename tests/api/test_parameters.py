@@ -131,5 +131,6 @@ def test_tools_of_a_system_message_reach_the_template():
 @given(st.text('%bd"\\\n\u00e9', max_size=4), st.text())
 def test_preformatted_event_equals_the_general_one(parameters_type, fields, has_token_ids, model_name, text):
     body = {"model": model_name, "stream": True, "return_token_ids": has_token_ids, **fields}
-    encoder = CompletionsEncoder(parse_body(json.dumps(body).encode(), parameters_type), "id", 1, 2)
+    encoder = CompletionsEncoder(parse_body(json.dumps(body).encode(), parameters_type), 1, 2)
+    encoder.set_request_id("id")
     assert encoder.encode_text_event(1, text, 7) == ResponseEncoder.encode_text_event(encoder, 1, text, 7)

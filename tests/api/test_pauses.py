@@ -9,9 +9,9 @@ import pytest
 from shardex.cluster.api_client import ApiError
 from shardex.errors import OverloadedError
 from tests.api.harness import MODEL_NAME
-from tests.api.test_billing import exchange, is_forwarded, uses_tls
+from tests.api.test_billing import exchange, is_remote, uses_tls
 
-__all__ = ["exchange", "is_forwarded", "uses_tls"]
+__all__ = ["exchange", "is_remote", "uses_tls"]
 
 BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1}
 

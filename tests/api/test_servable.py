@@ -8,7 +8,7 @@ import pytest
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
-from shardex.gateway.frontend.forwarding import Forwarder
+from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.registry.records import OutageCause, OutageRecord, ServiceRecord
@@ -24,8 +24,7 @@ async def is_servable(client):
     return (await client.get_json("/v1/models"))["data"][0]["is_servable"]
 
 
-async def test_model_behind_a_stopped_gateway_is_unavailable(monkeypatch, gateway, client, registry, packed_model):
-    monkeypatch.setattr(gateway.api._forwarder._reporter, "is_connected", lambda _: True)  # As while it drains.
+async def test_model_behind_a_stopped_gateway_is_unavailable(gateway, client, registry, packed_model):
     await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
     gateway.engine.has_chain = False
     await gateway.api.refresh()
@@ -62,12 +61,13 @@ async def test_full_window_without_a_replica_is_unavailable(
 
 
 @pytest.mark.parametrize("is_replica_down", [False, True])
-async def test_forwarded_model_needs_a_replica(gateway, client, registry, packed_model, monkeypatch, is_replica_down):
+async def test_remote_model_needs_a_replica(gateway, client, registry, packed_model, monkeypatch, is_replica_down):
     await registry.services.put("replica", ServiceRecord(Role.REPLICA, NodeAddress("replica", "host", 1)))
     await registry.refresh()
+    await gateway.api._tokenizers.get_tokenizer(packed_model.manifest)
     gateway.engine.has_chain = False
     await register_partition(registry, packed_model.manifest, "other")
-    monkeypatch.setattr(Forwarder, "is_reachable", lambda *_: True)
+    monkeypatch.setattr(SchedulerLink, "is_reachable", lambda *_: True)
     gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
     assert await is_servable(client) != is_replica_down
 

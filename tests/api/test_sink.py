@@ -30,9 +30,9 @@ class FakeOutput:
 async def test_withheld_tokens_are_replaced_without_repeating_the_released_ones():
     stream = mock.Mock()
     sink = ChoiceSink(FakeOutput, stream, None, mock.Mock(), mock.Mock())
-    for token_id in (1, 2, 100, 101):
-        sink.add_token(token_id)
+    sink.add_tokens([1, 2, 100, 101])
+    assert [call.args[0] for call in stream.send_event.call_args_list] == [bytes([1, 2, 100, 101])]
     assert sink.released_count == 2
     sink.discard_tokens(2)
-    sink.add_token(102)
+    sink.add_tokens([102])
     assert (sink.output.token_ids, stream.send_event.call_args.args[0]) == ([1, 2, 102], bytes([102]))

@@ -24,7 +24,7 @@ class ConvictedChain:
         chains.admission.get_reservation().prompt_cost = 0
         chains.resumption.get_predecessors = lambda attempt: attempt.predecessors if is_resumed else ()
         sink = mock.Mock(is_buffered=not released_count, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
-        sink.end_output = mock.AsyncMock()
+        sink.end_output, sink.update_progress = mock.AsyncMock(), mock.AsyncMock()
         sink.add_token, sink.released_count = self.output_ids.append, released_count
         sink.discard_tokens = lambda kept_count: self.output_ids.__delitem__(slice(kept_count, None))
         self.billing = create_billing()

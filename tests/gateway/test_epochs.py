@@ -3,8 +3,8 @@ from types import SimpleNamespace
 import pytest
 
 from shardex.errors import UnavailableError
-from shardex.gateway.scheduler.auditing import epochs as epochs_module
-from shardex.gateway.scheduler.auditing.epochs import (
+from shardex.gateway import epochs as epochs_module
+from shardex.gateway.epochs import (
     EPOCH_DURATION_S,
     EPOCH_RETENTION_S,
     LOST_GATEWAY_TIMEOUT_S,

@@ -35,7 +35,7 @@ BLOCK_INDEX = 1
 @pytest.fixture
 async def start_replicas(model, blocks, monkeypatch):
     """`await start_replicas(*limits_bytes)` starts one replica per limit, and a gateway's client of them."""
-    monkeypatch.setattr("shardex.gateway.scheduler.prober.PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr("shardex.gateway.prober.PROBE_INTERVAL_S", 0.01)
     monkeypatch.setattr("shardex.gateway.scheduler.auditing.replica_status.UPDATE_INTERVAL_S", 0.01)
     monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
     monkeypatch.setattr("shardex.replica.judge_queue.MAX_INLINE_MULTIPLICATION_COUNT", 0)

@@ -105,10 +105,8 @@ async def test_model_without_a_copy_is_reported_as_lost(plane, monkeypatch):
     assert await gateway.call_coordinator(GetRedundancy()) == Redundancy(is_degraded=True)  # It may return with them.
     await plane.start_replica("a")
     prober = mock.Mock(have_all_responded=True, unresponsive_ids=set(), responses={})
-    engine = mock.Mock(
-        is_starting=False, **{"auditor.replica_prober": prober, "writer.get_failure_duration_s.return_value": 0}
-    )
-    monitor = HealthMonitor(gateway, engine, list)
+    scheduler = mock.Mock(get_replica_prober=lambda: prober, is_store_failing=lambda: False)
+    monitor = HealthMonitor(gateway, scheduler, list)
     task = asyncio.create_task(monitor.run())
     expected_problems = [("data_lost", ["model-0"]), ("copies_missing", [])]
     await wait_until(

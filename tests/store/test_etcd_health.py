@@ -3,7 +3,7 @@
 from unittest import mock
 
 from shardex.gateway.health import Cause, HealthMonitor
-from shardex.gateway.scheduler.prober import MAX_FAILED_PROBE_COUNT
+from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT
 from shardex.store.connect import open_store
 from tests.store.etcd_cluster import find_free_ports
 
@@ -13,12 +13,10 @@ async def test_health_names_a_store_node_until_it_answers(shared_etcd_cluster, e
     stopped_address = f"127.0.0.1:{find_free_ports(1)[0]}"
     addresses = [stopped_address, *(address.client_address for address in shared_etcd_cluster.addresses[1:])]
     store = open_store("etcd://" + ",".join(addresses), shared_etcd_cluster.cluster.credentials, 60)
-    node = mock.Mock(store=store, **{"registry.list_current_manifests.return_value": []})
+    node = mock.Mock(store=store, **{"registry.list_current_manifests.return_value": [], "registry.outages.rows": {}})
     prober = mock.Mock(unresponsive_ids=set(), responses={})
-    engine = mock.Mock(
-        is_starting=False, **{"auditor.replica_prober": prober, "writer.get_failure_duration_s.return_value": 0}
-    )
-    monitor = HealthMonitor(node, engine, list)
+    scheduler = mock.Mock(get_replica_prober=lambda: prober, is_store_failing=lambda: False)
+    monitor = HealthMonitor(node, scheduler, list)
     for _ in range(MAX_FAILED_PROBE_COUNT + 1):
         assert monitor.assess_health().state == "ok"
         await monitor._probe_store_nodes()

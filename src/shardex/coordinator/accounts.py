@@ -8,7 +8,7 @@ from shardex.accounting.reader import LedgerReader
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnauthorizedError
 from shardex.ledger.views import MemberView
-from shardex.node.messages import ApiLocation, GetApiAuthority, GetApiKeyCommandId, GetMemberCredit, ReplaceMemberApiKey
+from shardex.node.messages import ApiLocation, GetApiKeyCommandId, GetMemberCredit, ReplaceMemberApiKey
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
@@ -31,10 +31,6 @@ class AccountService:
         endpoint.on_request(GetMemberCredit, self._get_credit, Role.MEMBER)
         endpoint.on_request(GetApiKeyCommandId, self._read_command_id, Role.MEMBER)
         endpoint.on_request(ReplaceMemberApiKey, self._replace_api_key, Role.MEMBER)
-        endpoint.on_request(GetApiAuthority, self._get_api_authority, Role.GATEWAY)
-
-    async def _get_api_authority(self, connection: Connection, request: GetApiAuthority) -> str:
-        return self._api_authority_pem
 
     async def _get_credit(self, connection: Connection, request: GetMemberCredit) -> MemberView:
         async with self._read_lock:

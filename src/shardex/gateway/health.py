@@ -10,8 +10,8 @@ from msgspec import Struct
 
 from shardex.accounting.overview import read_overview
 from shardex.errors import UnavailableError
-from shardex.gateway.scheduler.engine import Engine
-from shardex.gateway.scheduler.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
+from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
+from shardex.gateway.streams.local import LocalScheduler
 from shardex.node.replication import GetRedundancy
 from shardex.node.runtime import Node
 from shardex.registry.records import OutageCause
@@ -70,10 +70,12 @@ class Health(Struct):
 class HealthMonitor:
     """`describe_models` returns the items of GET /v1/models, without `context_length`."""
 
-    def __init__(self, node: Node, engine: Engine, describe_models: Callable[[], list[dict[str, Any]]]) -> None:
+    def __init__(
+        self, node: Node, scheduler: LocalScheduler, describe_models: Callable[[], list[dict[str, Any]]]
+    ) -> None:
         self._node = node
-        self._engine = engine
-        self._replicas = engine.auditor.replica_prober
+        self._scheduler = scheduler
+        self._replicas = scheduler.get_replica_prober()
         self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, GetRedundancy())
         self._describe_models = describe_models
         self.is_store_readable = True
@@ -119,7 +121,7 @@ class HealthMonitor:
         problems = []
         if not self.is_store_readable:
             problems.append(Problem(Cause.STORE_UNAVAILABLE, "The store does not answer, so requests are refused."))
-        elif self._engine.is_starting or self._engine.writer.get_failure_duration_s():
+        elif self._scheduler.is_store_failing():
             description = "The store refuses writes and may be full, so requests are refused."
             problems.append(Problem(Cause.STORE_UNAVAILABLE, description))
         if node_ids := sorted(self._coordinators.unresponsive_ids):

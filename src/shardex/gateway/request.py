@@ -1,4 +1,4 @@
-"""What the HTTP API asks of the engine."""
+"""What a token stream asks of the engine."""
 
 import asyncio
 from collections.abc import Callable
@@ -10,8 +10,14 @@ from shardex.gateway.selector import TokenSelector
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
+from shardex.model.text.tokenizer import ContextLengthError
 
 MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048  # Each replaced token costs a replay. A prompt that is only scored needs one.
+STALLED_COMMIT_DURATION_S = 2.0  # A conviction during a shorter commit counts as one after the response.
+
+
+class OversizedRequestError(ContextLengthError):
+    """The request exceeds the limits of one scheduler's members, or of the replicas."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,21 +45,25 @@ class GenerationRequest:
 
 
 class OutputSink(Protocol):
-    """Receives a generation's tokens, and counts those that were written to the client's socket."""
+    """Receives a generation's tokens, and counts those that the front end wrote to the client's socket."""
 
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
     sent_count: int
     released_count: int  # The tokens whose text is written or queued, before the first of a tool call.
+    output_count: int  # Of a buffered output, once `is_ready` is set. It omits the tokens after a stop string.
     # Set by the engine: whether a convicted member has computed a token after those. No call is then completed.
     has_convicted_tokens: Callable[[], bool] | None
-    is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
+    is_ready: asyncio.Event | None  # While it is clear, a buffered output waits for the front end.
     is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection; None if unknown.
 
     def add_token(self, token_id: int) -> bool:
         """Return whether generation continues."""
 
     def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
-        """Return a future that is done once `sent_count` covers the written tokens, or None if it does already."""
+        """Return a future that is done once `sent_count` is final, or None if it is already. No token follows."""
+
+    async def update_progress(self) -> None:
+        """Make `released_count` and `can_discard_tokens` cover all tokens so far."""
 
     def can_discard_tokens(self) -> bool:
         """Return False if events have carried the text, IDs or log probabilities of tokens after `released_count`."""

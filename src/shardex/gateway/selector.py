@@ -10,13 +10,14 @@ from collections.abc import Awaitable, Callable
 from shardex.model.arrays import Array
 from shardex.model.execution.head import MAX_BATCH_ROW_COUNT
 from shardex.model.job import Sampling
-from shardex.model.selection import Adjustments, SelectedToken, Selection
-from shardex.model.text.grammar import Constraint
+from shardex.model.selection import Adjustments, SelectedToken, Selection, SelectorOptions
 
 # Takes float32 states, and one selection for each.
 CallReplica = Callable[[bytes, list[Selection]], Awaitable[list[SelectedToken]]]
 # Returns the final states and tokens of a replay, from a start row to a stop row. A long replay stays on disk.
 ReadRows = Callable[[int, int], tuple[Array, list[int]]]
+# Returns one bit per token that may follow the given output.
+ComputeMask = Callable[[list[int]], Awaitable[bytes]]
 
 
 class TokenSelector:
@@ -24,28 +25,27 @@ class TokenSelector:
         self,
         prompt_token_ids: list[int],
         sampling: Sampling,
-        adjustments: Adjustments,
-        constraint: Constraint | None,
-        top_count: int | None,
-        scores_prompt: bool,
+        options: SelectorOptions,
+        compute_mask: ComputeMask,
     ) -> None:
-        self.scores_prompt = scores_prompt
+        adjustments = options.adjustments
+        self.scores_prompt = options.scores_prompt
         self.tokens: dict[int, SelectedToken] = {}  # By position, if `top_count` is set.
         self._prompt_token_ids = prompt_token_ids
         self._sampling = sampling
         self._adjustments = adjustments
-        self._constraint = constraint
-        self._top_count = top_count
+        self._compute_mask = compute_mask if options.is_constrained else None
+        self._top_count = options.top_count
         self._penalized_prompt_ids = set(prompt_token_ids if adjustments.repetition_penalty != 1 else ())
         self._prompt_ids = array.array("I", self._penalized_prompt_ids).tobytes()
-        self._is_plain = constraint is None and adjustments == Adjustments()
+        self._is_plain = not options.is_constrained and adjustments == Adjustments()
         # The token with the largest key still has it after other logits were lowered, unless a cut-off depends on them.
         is_truncated = sampling.temperature and (sampling.top_p < 1 or sampling.top_k or sampling.min_p)
         self._keeps_unaffected_token = not (is_truncated or adjustments.can_raise_logits)
 
     async def select_token(self, call: CallReplica, state: Array, plain_token_id: int, output_ids: list[int]) -> int:
         """Return the token after `output_ids`. `plain_token_id` is that of `state` without adjustments or a mask."""
-        mask = await self._constraint.compute_mask(output_ids) if self._constraint else b""
+        mask = await self._compute_mask(output_ids) if self._compute_mask else b""
         is_kept = self._is_plain or (
             self._keeps_unaffected_token and self._is_unaffected(plain_token_id, output_ids, mask)
         )

@@ -9,6 +9,7 @@ from shardex.errors import RevokedError
 from shardex.gateway.frontend.server import run_api
 from shardex.gateway.scheduler.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
 from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
 from shardex.tasks import run_cleanup, run_together, start_task
@@ -36,9 +37,10 @@ async def run_gateway(node: Node) -> None:
         if starting.done():
             starting.result()
             await _wait_for_members(node, engine)
+        stream_server = StreamServer(node, engine)
         reader = create_reader(node.store, node.registry, node.endpoint)
         await run_together(
-            run_api(node, engine, reader),
+            run_api(node, stream_server, reader),
             _wait_for_task(running),
             _fail_when_revoked(node),
             collect_garbage_periodically(),

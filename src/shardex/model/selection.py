@@ -29,6 +29,15 @@ class Adjustments(Struct, frozen=True, array_like=True):
         return min(penalties) < 0 or max(self.biases.values(), default=0) > 0
 
 
+class SelectorOptions(Struct, frozen=True, array_like=True):
+    """How the tokens of one request differ from those of its plain `Sampling`."""
+
+    adjustments: Adjustments
+    is_constrained: bool  # By a grammar.
+    top_count: int | None  # As in `Selection`.
+    scores_prompt: bool
+
+
 class Selection(Struct, frozen=True, array_like=True):
     """What to compute from the logits of one position."""
 

@@ -134,9 +134,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return bool(self.api_certificate_file) or not (self.api_plain_http or _is_loopback(self.api_host))
 
     def get_api_url(self) -> str:
-        return self.api_url.rstrip("/") or self.get_direct_api_url()
-
-    def get_direct_api_url(self) -> str:
+        if api_url := self.api_url.rstrip("/"):
+            return api_url
         scheme = "https" if self.uses_api_tls else "http"
         host = self.get_advertised_host() if self.api_host in WILDCARD_HOSTS else self.api_host
         return f"{scheme}://{format_address(host, self.api_port)}"

@@ -167,10 +167,6 @@ class ApiLocation(Struct, array_like=True):
     authority_pem: str  # Empty if no URL is HTTPS.
 
 
-class GetApiAuthority(Request[str]):
-    """Gateway to coordinator: the PEM certificate that issues the gateways' API certificates."""
-
-
 class GetApiKeyCommandId(Request[str]):
     """Member to coordinator: return the ID of the caller's last ReplaceMemberApiKey."""
 

@@ -269,8 +269,7 @@ class Node:
 
 
 def create_service_record(config: NodeConfig, address: NodeAddress) -> ServiceRecord:
-    urls = (config.get_api_url(), config.get_direct_api_url()) if config.role == Role.GATEWAY else ()
-    return ServiceRecord(config.role, address, *urls)
+    return ServiceRecord(config.role, address, config.get_api_url() if config.role == Role.GATEWAY else "")
 
 
 @contextlib.asynccontextmanager

@@ -91,7 +91,6 @@ class ServiceRecord(Struct, frozen=True):
     role: Role
     address: NodeAddress
     api_url: str = ""  # Gateways only. Several may share one, behind a load balancer.
-    direct_api_url: str = ""  # That of the gateway's own `api_port`.
 
 
 class DeclinedBlocksRecord(Struct, frozen=True):

@@ -20,7 +20,6 @@ from shardex.trust.state import LEASE_DURATION_S
 BODY_TIMEOUT_S = 30.0
 MAX_OPEN_BODY_BYTES_PER_ACCOUNT = 128 << 20
 MAX_RUNNING_QUERY_COUNT = 8
-CONTENTION_DURATION_S = 3.0  # Longer than Retry-After.
 KEY_CONFIRMATION_INTERVAL_S = 2.0
 KEY_CONFIRMATION_TIMEOUT_S = 3.0
 
@@ -155,34 +154,6 @@ class AccountLimiter:
         _decrement_count(self._body_sizes_bytes, open_request.account_id, open_request.size_bytes)
         _decrement_count(self._open_counts, open_request.account_id)
         self.open_count -= 1
-
-
-class FairShare:
-    """Divides an overloaded model among accounts.
-
-    When the engine refuses an account that holds less than an equal share of a model's running generations, every
-    other account is held to that share for CONTENTION_DURATION_S, so the refused account's retry finds capacity.
-    """
-
-    def __init__(self) -> None:
-        self._running_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # By manifest ID and account.
-        self._shares: dict[str, tuple[float, int, str]] = {}  # Expiry time, share and refused account, by manifest ID.
-
-    def acquire(self, manifest_id: str, account_id: str) -> None:
-        counts = self._running_counts[manifest_id]
-        if manifest_id in self._shares:
-            expiry_s, share, refused_id = self._shares[manifest_id]
-            if get_monotonic_s() >= expiry_s:
-                del self._shares[manifest_id]
-            elif counts[account_id] >= share and account_id != refused_id:
-                raise OverloadedError(f"the model is overloaded and account_id={account_id} is at its share of {share}")
-        counts[account_id] += 1
-
-    def release(self, manifest_id: str, account_id: str, is_refused: bool) -> None:
-        counts = self._running_counts[manifest_id]
-        if is_refused and len(counts) > 1 and counts[account_id] <= (share := counts.total() // len(counts)):
-            self._shares[manifest_id] = (get_monotonic_s() + CONTENTION_DURATION_S, share, account_id)
-        _decrement_count(counts, account_id)
 
 
 def _decrement_count(counts: Counter[str], key: str, amount: int = 1) -> None:

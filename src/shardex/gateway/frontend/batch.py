@@ -1,4 +1,4 @@
-"""Runs the choices of a request with `n` above 1 or several prompts. Each is one request to the engine."""
+"""Runs the choices of a request with `n` above 1 or several prompts. Each is one token stream."""
 
 import asyncio
 from collections.abc import Awaitable, Callable

@@ -8,9 +8,7 @@ from pathlib import Path
 from cryptography import x509
 
 from shardex.errors import InvalidInputError
-from shardex.node.messages import GetApiAuthority
 from shardex.node.runtime import Node
-from shardex.tasks import retry_until_available
 
 logger = logging.getLogger(__name__)
 
@@ -20,7 +18,6 @@ class ApiCertificate:
 
     def __init__(self, file_name: str) -> None:
         self.server_context: ssl.SSLContext | None = None
-        self.client_context = ssl.create_default_context()  # For forwarding.
         self.expires_at_s = math.inf
         self._path = Path(file_name) if file_name else None
         self._content: bytes | None = None
@@ -37,11 +34,6 @@ class ApiCertificate:
                 logger.warning("keeping the previous certificate: %s", error)
             self._last_error = str(error)
 
-    async def trust_api_authority(self, node: Node) -> None:
-        """Accept the certificates that the co-op issued to other gateways, whichever this one serves."""
-        authority_pem = await retry_until_available(lambda: node.link.call(GetApiAuthority()))
-        self.client_context.load_verify_locations(cadata=authority_pem)
-
     def _load_if_changed(self) -> None:
         if self._path is None:
             return
@@ -50,8 +42,6 @@ class ApiCertificate:
                 return
             context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
             context.load_cert_chain(self._path, password="")  # An encrypted key must fail, not prompt.
-            # Lets gateways share a self-signed certificate or a private authority.
-            self.client_context.load_verify_locations(self._path)
             self.expires_at_s = x509.load_pem_x509_certificates(content)[0].not_valid_after_utc.timestamp()
         except (OSError, ValueError) as error:
             raise InvalidInputError(

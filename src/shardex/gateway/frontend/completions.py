@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Callable
 
 from aiohttp import web
@@ -12,12 +13,11 @@ from shardex.errors import (
     ConvictedOutputError,
     InsufficientCreditError,
     InvalidInputError,
-    OverloadedError,
 )
-from shardex.gateway.frontend.access import FairShare, read_body
+from shardex.gateway.frontend.access import read_body
 from shardex.gateway.frontend.batch import Batch
+from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.delivery import Delivery
-from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import ChatContextLengthError
 from shardex.gateway.frontend.formats.completions_encoder import CompletionsEncoder
@@ -30,7 +30,6 @@ from shardex.gateway.frontend.formats.messages_request import (
 )
 from shardex.gateway.frontend.formats.responses_encoder import ResponsesEncoder
 from shardex.gateway.frontend.formats.responses_request import ResponsesParameters, parse_responses_request
-from shardex.gateway.frontend.forwarding import ForwardedBody
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
 from shardex.gateway.frontend.output import OutputBuffer
@@ -44,14 +43,15 @@ from shardex.gateway.frontend.parameters import (
 )
 from shardex.gateway.frontend.prompts import check_token_ids, encode_prompts, resolve_max_tokens
 from shardex.gateway.frontend.responses import REQUEST_ID_KEY, create_json_response
-from shardex.gateway.frontend.selectors import create_selector_factory, needs_selector
+from shardex.gateway.frontend.scheduler_links import SchedulerLink
+from shardex.gateway.frontend.selectors import needs_selector, prepare_selector
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.streaming import EventStream
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
-from shardex.gateway.request import GenerationRequest
-from shardex.gateway.scheduler.admission.slots import NoSlotError
-from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.streams.local import LocalScheduler
 from shardex.manifest.schema import VerifiedManifest
+from shardex.model.selection import SelectorOptions
+from shardex.model.text.grammar import Constraint
 from shardex.model.text.isolated_tokenizer import MAX_REQUEST_TOKEN_COUNT, IsolatedTokenizer
 from shardex.model.text.tokenizer import ContextLengthError
 from shardex.registry.records import ApiKeyRecord
@@ -67,29 +67,59 @@ _ENCODER_TYPES: dict[type[Parameters], Callable[..., ResponseEncoder]] = {
 
 
 @dataclasses.dataclass(slots=True)
-class _Completion:
-    """A validated request on its way through the engine."""
+class _Input:
+    """A validated request. It is prepared once, however many schedulers are tried."""
 
     parameters: Parameters
-    request: GenerationRequest
+    account_id: str
+    manifest: VerifiedManifest
     tokenizer: IsolatedTokenizer
     received_at_s: float
-    encoder: ResponseEncoder
-    choice_index: int
-    echo_text: str
-    delivery: Delivery
+    prompts: list[tuple[list[int], int]]  # Token IDs and `max_tokens`.
+    echo_texts: list[str]
+    selector_options: SelectorOptions | None
+    constraint: Constraint | None
 
-    def create_output(self) -> OutputBuffer:
-        return OutputBuffer(
-            self.parameters, self.request, self.tokenizer, self.encoder, self.choice_index, self.echo_text
+    def create_choice(self, index: int) -> Choice:
+        prompt_index, sample_index = divmod(index, self.parameters.n or 1)
+        return Choice(
+            self.account_id,
+            self.manifest,
+            *self.prompts[prompt_index],
+            self.parameters.create_sampling(sample_index, self.tokenizer.sampling_defaults),
+            self.parameters.verification == "full",
+            self.selector_options,
+            self.constraint and self.constraint.copy(),
         )
+
+
+@dataclasses.dataclass(slots=True)
+class _Response:
+    """The try of a request at one scheduler."""
+
+    request: web.Request
+    link: SchedulerLink
+    encoder: ResponseEncoder
+    delivery: Delivery
+    stream: EventStream | None
+    batch: Batch | None
+    started: asyncio.Future[None]
+
+    def set_request_id(self, index: int, choice: Choice, request_id: str, has_started: bool) -> None:
+        """The first choice names the response."""
+        if not (index or self.started.done()):
+            self.request[REQUEST_ID_KEY] = request_id
+            self.encoder.set_request_id(request_id)
+            if has_started:
+                self.started.set_result(None)
+        choice.request_id = request_id
 
 
 class CompletionRoutes:
     def __init__(
         self,
         models: ModelRoutes,
-        engine: Engine,
+        scheduler: LocalScheduler,
         tokenizers: TokenizerCache,
         dispatcher: Dispatcher,
         metrics: ApiMetrics,
@@ -97,11 +127,10 @@ class CompletionRoutes:
     ) -> None:
         self._trust = trust
         self._models = models
-        self._engine = engine
+        self._scheduler = scheduler
         self._tokenizers = tokenizers
         self._dispatcher = dispatcher
         self._metrics = metrics
-        self._fair_share = FairShare()
 
     async def create_completion(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
         return await self._serve_request(request, caller, lambda body: parse_body(body, CompletionParameters))
@@ -130,118 +159,79 @@ class CompletionRoutes:
         parameters = parse_parameters(body)
         await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)
+        prepared: _Input | None = None
 
-        async def serve_locally() -> web.StreamResponse:
-            with self._models.use_reporter.hold_manifest(manifest.manifest_id):
-                try:
-                    return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
-                except ConvictedOutputError:
-                    if not parameters.stream:
-                        request[REQUEST_ID_KEY] = self._engine.create_request_id()  # The first ID's record is final.
-                        with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
-                            return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
-                    raise
+        async def serve(link: SchedulerLink) -> web.StreamResponse:
+            nonlocal prepared
+            link.require_reachable()
+            if link.is_local and not prepared:  # An early refusal saves encoding the prompt.
+                self._scheduler.require_capacity(manifest.manifest_id, caller.account_id)
+            prepared = prepared or await self._prepare_input(parameters, caller.account_id, manifest, received_at_s)
+            try:
+                return await self._send_response(request, prepared, link)
+            except ConvictedOutputError:
+                if not parameters.stream:
+                    with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
+                        return await self._send_response(request, prepared, link)
+                raise
 
-        forwarded_body = ForwardedBody(body, manifest, parameters.is_buffered)
         try:
-            return await self._dispatcher.dispatch_request(
-                request, forwarded_body, caller.account_id, parameters, serve_locally
-            )
+            with self._models.use_reporter.hold_manifest(manifest.manifest_id):
+                return await self._dispatcher.dispatch_request(manifest, caller.account_id, parameters, serve)
         except ContextLengthError as error:
             if isinstance(parameters, ChatParameters):
                 raise ChatContextLengthError(str(error)) from None
             raise
 
-    async def _serve_locally(
+    async def _prepare_input(
         self,
-        request: web.Request,
-        caller: ApiKeyRecord,
         parameters: ChatParameters | CompletionParameters,
+        account_id: str,
         manifest: VerifiedManifest,
         received_at_s: float,
-    ) -> web.StreamResponse:
-        if not self._engine.admission.recovery.get_remaining_s():  # Otherwise the engine waits for capacity.
-            self._require_capacity(manifest.manifest_id, caller.account_id)
+    ) -> _Input:
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
-        prompts = await self._encode_prompts(parameters, caller, manifest, tokenizer)
-        selectors = None
+        prompts = await self._encode_prompts(parameters, account_id, manifest, tokenizer)
+        options, constraint = None, None
         if needs_selector(parameters, tokenizer):
-            selectors = await create_selector_factory(
-                parameters, tokenizer, manifest.content, caller.account_id, prompts[0][0]
+            options, constraint = await prepare_selector(
+                parameters, tokenizer, manifest.content, account_id, prompts[0][0]
             )
         echo_texts = [""] * len(prompts)
         if parameters.echo and isinstance(parameters, CompletionParameters):
             echo_texts = [
                 each if isinstance(each, str) else tokenizer.decode_tokens(each) for each in parameters.get_prompts()
             ]
-        admitted = asyncio.get_running_loop().create_future()
-
-        def handle_start() -> None:
-            if not admitted.done():
-                admitted.set_result(None)
-
-        request_id, sample_count = request[REQUEST_ID_KEY], parameters.n or 1
-        prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
-        encoder = _ENCODER_TYPES[type(parameters)](
-            parameters, request_id, prompt_token_count, len(prompts) * sample_count
+        return _Input(
+            parameters, account_id, manifest, tokenizer, received_at_s, prompts, echo_texts, options, constraint
         )
-        is_fully_verified = parameters.verification == "full"
-        delivery = Delivery(request)
 
-        def create_completion(index: int) -> _Completion:
-            prompt_index, sample_index = divmod(index, sample_count)
-            sampling = parameters.create_sampling(sample_index, tokenizer.sampling_defaults)
-            generation_request = GenerationRequest(
-                self._engine.create_request_id() if index else request_id,
-                caller.account_id,
-                manifest,
-                *prompts[prompt_index],
-                sampling,
-                is_fully_verified,
-                selectors and selectors.create_selector(prompts[prompt_index][0], sampling),
-                handle_start,
-            )
-            echo_text = echo_texts[prompt_index]
-            return _Completion(
-                parameters, generation_request, tokenizer, received_at_s, encoder, index, echo_text, delivery
-            )
+    async def _send_response(self, request: web.Request, prepared: _Input, link: SchedulerLink) -> web.StreamResponse:
+        parameters, prompts = prepared.parameters, prepared.prompts
+        prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
+        encoder = _ENCODER_TYPES[type(parameters)](parameters, prompt_token_count, len(prompts) * (parameters.n or 1))
 
-        stream = EventStream(request) if parameters.stream else None
+        def require_trust() -> None:
+            self._trust.require(prepared.manifest)
+
+        stream = EventStream(request, require_trust, link.is_paused) if parameters.stream else None
+        batch = Batch(encoder, stream) if encoder.choice_count > 1 else None
+        started = asyncio.get_running_loop().create_future()
+        response = _Response(request, link, encoder, Delivery(request), stream, batch, started)
+        generate_choice = functools.partial(self._generate_choice, prepared, response)
+        generation = batch.generate_choices(generate_choice) if batch else generate_choice(0)
         if stream:
-            stream.set_manifest_id(manifest.manifest_id)
-        if encoder.choice_count == 1:
-            generation = self._generate_choice(create_completion(0), stream, None)
-        else:
-            batch = Batch(encoder, stream)
-            generation = batch.generate_choices(
-                lambda index: self._generate_choice(create_completion(index), stream, batch)
-            )
-        if stream:
-            return await stream.send_response(generation, admitted)
-        with contextlib.closing(delivery):
+            return await stream.send_response(generation, started)
+        with contextlib.closing(response.delivery):
             body = await generation
-            self._trust.require(manifest)  # No abort reaches a choice once its record is sent to the store.
-            delivery.confirm_choices()
-        headers = {MANIFEST_HEADER: manifest.manifest_id} if FORWARDED_HEADER in request.headers else None
-        return web.Response(body=body, content_type="application/json", headers=headers)
-
-    def _require_capacity(self, manifest_id: str, account_id: str) -> None:
-        """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
-        try:
-            self._engine.admission.require_capacity(manifest_id, account_id)
-        except OverloadedError:
-            self._fair_share.acquire(manifest_id, account_id)
-            self._fair_share.release(manifest_id, account_id, self._is_within_share(manifest_id, account_id))
-            raise
-
-    def _is_within_share(self, manifest_id: str, account_id: str) -> bool:
-        """An account that its own few long prompts have overloaded gains nothing if others are held to their shares."""
-        return not self._engine.admission.limit.is_above_share(manifest_id, account_id)
+            require_trust()  # No abort reaches a choice once its record is sent to the store.
+            response.delivery.confirm_choices()
+        return web.Response(body=body, content_type="application/json")
 
     async def _encode_prompts(
         self,
         parameters: ChatParameters | CompletionParameters,
-        caller: ApiKeyRecord,
+        account_id: str,
         manifest: VerifiedManifest,
         tokenizer: IsolatedTokenizer,
     ) -> list[tuple[list[int], int]]:
@@ -250,7 +240,7 @@ class CompletionRoutes:
             tokenizer.require_vocabulary()
         architecture = manifest.content.architecture
         prompts = []
-        for token_ids in await encode_prompts(parameters, tokenizer, caller.account_id, architecture.context_length):
+        for token_ids in await encode_prompts(parameters, tokenizer, account_id, architecture.context_length):
             prompts.append(
                 (
                     token_ids,
@@ -260,7 +250,6 @@ class CompletionRoutes:
                 )
             )
             check_token_ids(token_ids, architecture)
-            self._engine.require_member_capacity(manifest, len(token_ids), prompts[-1][1])
         output_counts = [max_tokens for _, max_tokens in prompts] * (parameters.n or 1)
         if len(output_counts) > 1 and sum(output_counts) > MAX_BATCH_OUTPUT_TOKEN_COUNT:
             raise InvalidInputError(f"`max_tokens` of all choices together exceeds {MAX_BATCH_OUTPUT_TOKEN_COUNT}")
@@ -273,50 +262,44 @@ class CompletionRoutes:
             )
         return prompts
 
-    async def _generate_choice(self, completion: _Completion, stream: EventStream | None, batch: Batch | None) -> bytes:
+    async def _generate_choice(self, prepared: _Input, response: _Response, index: int) -> bytes:
         """Run one generation. Once its receipts are durable, return what is left to send."""
-        request = completion.request
-        token_stream = None if completion.parameters.is_buffered else stream
-        has_share, is_refused = True, False
+        parameters, stream, batch = prepared.parameters, response.stream, response.batch
+        choice, echo_text = prepared.create_choice(index), prepared.echo_texts[index // (parameters.n or 1)]
+        token_stream = None if parameters.is_buffered else stream
 
-        def release_share() -> None:
-            nonlocal has_share
-            if has_share:
-                self._fair_share.release(request.manifest.manifest_id, request.account_id, is_refused)
-            has_share = False
+        def create_output() -> OutputBuffer:
+            return OutputBuffer(parameters, choice, prepared.tokenizer, response.encoder, index, echo_text)
 
         def handle_first_token() -> None:
-            self._metrics.record_first_token(get_monotonic_s() - completion.received_at_s)
+            self._metrics.record_first_token(get_monotonic_s() - prepared.received_at_s)
             if batch:
-                batch.record_token(completion.choice_index)
+                batch.record_token(index)
             if batch and token_stream:
-                batch.record_output(completion.choice_index)
+                batch.record_output(index)
 
         def handle_end() -> None:
-            release_share()
             if batch:
-                batch.record_output(completion.choice_index)
+                batch.record_output(index)
                 if not stream:  # A streamed choice keeps its slot until the client has read it.
-                    batch.end_choice(completion.choice_index)
+                    batch.end_choice(index)
 
         is_ready = stream.is_flushed if stream else batch.is_complete if batch else None
-        sink = ChoiceSink(completion.create_output, token_stream, is_ready, handle_first_token, handle_end)
-        self._fair_share.acquire(request.manifest.manifest_id, request.account_id)
+        sink = ChoiceSink(create_output, token_stream, is_ready, handle_first_token, handle_end)
+        sizes = [] if index else [(len(token_ids), max_tokens) for token_ids, max_tokens in prepared.prompts]
         try:
-            record = await self._engine.generate(request, sink)
+            record = await response.link.generate(
+                choice, sink, sizes, functools.partial(response.set_request_id, index, choice)
+            )
             if stream and not token_stream:  # First, because `finish_output` reports the choice's charge.
-                self._trust.require(request.manifest)
+                self._trust.require(prepared.manifest)
             last_bytes = await sink.output.finish_output(record)
-        except BaseException as error:
+        except BaseException:
             sink.is_sent.set_result(False)
-            if isinstance(error, OverloadedError) and not isinstance(error, NoSlotError):
-                is_refused = self._is_within_share(request.manifest.manifest_id, request.account_id)
             raise
-        finally:
-            release_share()
-        duration_s = get_monotonic_s() - completion.received_at_s
-        self._metrics.record_completion(len(request.prompt_token_ids), len(sink.output.token_ids), duration_s)
-        completion.delivery.add_choice(sink.is_sent)
+        duration_s = get_monotonic_s() - prepared.received_at_s
+        self._metrics.record_completion(len(choice.prompt_token_ids), len(sink.output.token_ids), duration_s)
+        response.delivery.add_choice(sink.is_sent)
         if stream:
-            completion.delivery.confirm_choices(stream.get_size_bytes())
+            response.delivery.confirm_choices()
         return last_bytes

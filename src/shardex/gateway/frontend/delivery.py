@@ -4,8 +4,6 @@ import asyncio
 
 from aiohttp import web
 
-from shardex.gateway.frontend.delivery_reports import REMOTE_DELIVERY_KEY
-
 
 class Delivery:
     """The buffered choices of one response.
@@ -16,24 +14,17 @@ class Delivery:
 
     def __init__(self, request: web.Request) -> None:
         self._request = request
-        self._results: list[asyncio.Future[bool | None]] = []
+        self._results: list[asyncio.Future[bool]] = []
 
-    def add_choice(self, is_sent: asyncio.Future[bool | None]) -> None:
+    def add_choice(self, is_sent: asyncio.Future[bool]) -> None:
         self._results.append(is_sent)
 
-    def confirm_choices(self, offset_bytes: int = 0) -> None:
-        """Call just before the output of the added choices is written at `offset_bytes` of the body."""
-        is_open, remote = is_connection_open(self._request), self._request.get(REMOTE_DELIVERY_KEY)
+    def confirm_choices(self) -> None:
+        """Call just before the output of the added choices is written."""
+        transport = self._request.transport
         while self._results:
-            if is_open and remote:
-                remote.call_when_sent(offset_bytes, self._results.pop().set_result)
-            else:
-                self._results.pop().set_result(is_open)
+            self._results.pop().set_result(transport is not None and not transport.is_closing())
 
     def close(self) -> None:
         while self._results:
             self._results.pop().set_result(False)
-
-
-def is_connection_open(request: web.Request) -> bool:
-    return request.transport is not None and not request.transport.is_closing()

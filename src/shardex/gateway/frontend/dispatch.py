@@ -1,29 +1,28 @@
-"""Selects the scheduler of a request: this gateway's own, or another one through forwarding.
+"""Selects the scheduler of a request: this gateway's own, or another one.
 
 - A request tries its model's schedulers in a random order that is weighted by their chains. Where a prefix is worth
   reusing, the order depends only on the account, the model and the prompt's start, so every gateway finds the same.
 - A refusal precedes all output and costs nothing, so the next scheduler is tried.
 - While a scheduler is unreachable or its partitions are moving, the request waits for up to TAKEOVER_TIMEOUT_S.
-- A forwarded request is served or refused where it arrives.
 """
 
 import asyncio
 import math
 import random
 from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import web
 from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER
+from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.errors import classify_error
-from shardex.gateway.frontend.forwarding import REFUSAL_KEY, ForwardedBody, Forwarder, Refusal
 from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters
-from shardex.gateway.frontend.responses import REQUEST_ID_KEY
-from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
+from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
+from shardex.gateway.request import OversizedRequestError
+from shardex.gateway.streams.local import LocalScheduler
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
@@ -37,7 +36,14 @@ FULL_MEMORY_S = 0.25
 PROMPT_START_LENGTH = 64  # Characters or token IDs. A later turn of any prompt that is worth reusing repeats them.
 _STATUS_ORDER = (429, 503)  # The client gets the refusal that a retry is the most likely to overcome.
 
-LocalServer = Callable[[], Awaitable[web.StreamResponse]]
+Serve = Callable[[SchedulerLink], Awaitable[web.StreamResponse]]
+
+
+class Refusal(NamedTuple):
+    """A scheduler's failure before any output. The requester pays nothing for it."""
+
+    error: ShardexError
+    is_temporary: bool  # The scheduler is unreachable, or a takeover is in progress.
 
 
 def encode_prompt_start(parameters: ChatParameters | CompletionParameters) -> bytes:
@@ -63,33 +69,26 @@ def rank_schedulers(chain_counts: Mapping[str, int], affinity_key: bytes | None)
 
 
 class Dispatcher:
-    def __init__(self, node: Node, engine: Engine, coverage: Coverage, forwarder: Forwarder) -> None:
+    def __init__(self, node: Node, scheduler: LocalScheduler, coverage: Coverage, links: SchedulerLinks) -> None:
         self._node = node
-        self._engine = engine
+        self._scheduler = scheduler
         self._coverage = coverage
-        self._forwarder = forwarder
+        self._links = links
         self._full_until_s: dict[tuple[str, str], float] = {}  # By scheduler ID and manifest ID.
 
     async def dispatch_request(
         self,
-        request: web.Request,
-        body: ForwardedBody,
+        manifest: VerifiedManifest,
         account_id: str,
         parameters: ChatParameters | CompletionParameters,
-        serve_locally: LocalServer,
+        serve: Serve,
     ) -> web.StreamResponse:
-        manifest, own_id = body.manifest, self._node.node_id
-        if FORWARDED_HEADER in request.headers:
-            return await self._serve_forwarded(request, manifest, serve_locally)
+        """`serve` raises only if it has sent nothing."""
+        own_id = self._node.node_id
         affinity_key = self._create_affinity_key(account_id, manifest, parameters)
         # By scheduler ID and its chain count, because one that has gained a partition is worth another try.
         refusals: dict[tuple[str, int], Refusal] = {}
         deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S
-
-        async def serve_with_new_id() -> web.StreamResponse:
-            if refusals:  # The record of an earlier try, if it has one, is final.
-                request[REQUEST_ID_KEY] = self._engine.create_request_id()
-            return await serve_locally()
 
         while True:
             candidates = self._list_candidates(manifest, affinity_key)
@@ -99,43 +98,35 @@ class Dispatcher:
                 if key in refusals and not refusals[key].is_temporary:
                     continue
                 if is_full and key not in refusals:
-                    refusals[key] = Refusal(429, OverloadedError("the model is full"), is_temporary=False)
+                    refusals[key] = Refusal(OverloadedError("the model is full"), is_temporary=False)
                     continue
-                if key[0] == own_id:
-                    result = await self._try_locally(manifest, serve_with_new_id)
-                else:
-                    result = await self._forwarder.forward_request(request, body, key[0])
+                result = await self._try_scheduler(key[0], serve)
                 if not isinstance(result, Refusal):
                     return result
                 refusals[key] = result
-                if result.status == 429:
+                if isinstance(result.error, OverloadedError):
                     self._full_until_s[full_key] = get_monotonic_s() + FULL_MEMORY_S
             deadline_s = min(deadline_s, get_monotonic_s() + TAKEOVER_TIMEOUT_S)
             if get_monotonic_s() >= deadline_s or not any(refusals[key].is_temporary for key in candidates):
                 break
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
-            self._forwarder.require_running()
+            self._links.require_running()
             self._node.trust.require(manifest)
-        if not candidates:  # The engine validates the request, and names the cause.
-            return await serve_with_new_id()
+        if not candidates:  # The scheduler validates the request, and names the cause.
+            return await serve(self._links.get_link(own_id))
         refusal = min(map(refusals.__getitem__, candidates), key=_rank_refusal)
-        if refusal.status != 429 and own_id not in dict(candidates) and self._engine.is_servable(manifest.manifest_id):
-            return await serve_with_new_id()  # It has no partition of the model, but standbys for every block.
-        return refusal.get_response()
-
-    async def _serve_forwarded(
-        self, request: web.Request, manifest: VerifiedManifest, serve_locally: LocalServer
-    ) -> web.StreamResponse:
-        if not isinstance(result := await self._try_locally(manifest, serve_locally), Refusal):
-            return result
-        request[REFUSAL_KEY] = "temporary" if result.is_temporary else "final"
-        return result.get_response()
+        is_full = isinstance(refusal.error, OverloadedError)
+        if not is_full and own_id not in dict(candidates) and self._scheduler.is_servable(manifest.manifest_id):
+            return await serve(
+                self._links.get_link(own_id)
+            )  # It has no partition of the model, but standbys for every block.
+        raise refusal.error
 
     def _create_affinity_key(
         self, account_id: str, manifest: VerifiedManifest, parameters: ChatParameters | CompletionParameters
     ) -> bytes | None:
-        if len(self._coverage.count_chains(manifest)) < 2 or not self._engine.may_reuse_prefixes(manifest):
+        if len(self._coverage.count_chains(manifest)) < 2 or not self._scheduler.may_reuse_prefixes(manifest):
             return None
         return blake3(f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)).digest()
 
@@ -143,22 +134,20 @@ class Dispatcher:
         """Return scheduler IDs and chain counts. Without `affinity_key`, this gateway is first, which saves a hop."""
         counts, own_id = self._coverage.count_chains(manifest), self._node.node_id
         scheduler_ids = rank_schedulers(counts, affinity_key)
-        if affinity_key is None and own_id in counts and self._engine.is_servable(manifest.manifest_id):
+        if affinity_key is None and own_id in counts and self._scheduler.is_servable(manifest.manifest_id):
             scheduler_ids.sort(key=lambda each: each != own_id)
         return [(each, counts[each]) for each in scheduler_ids]
 
-    async def _try_locally(
-        self, manifest: VerifiedManifest, serve_locally: LocalServer
-    ) -> web.StreamResponse | Refusal:
-        was_moving = self._engine.is_changing_owner(manifest)  # The move may end before the refusal is recorded.
+    async def _try_scheduler(self, scheduler_id: str, serve: Serve) -> web.StreamResponse | Refusal:
+        link = self._links.get_link(scheduler_id)
         try:
-            return await serve_locally()
+            return await serve(link)
         except (UnavailableError, OversizedRequestError) as error:
-            is_moving = isinstance(error, UnavailableError) and (was_moving or self._engine.is_changing_owner(manifest))
-            if isinstance(error, OverloadedError) and not is_moving:
-                self._engine.demand.add_refusal(manifest.manifest_id)
-            return Refusal(classify_error(error).status, error.with_traceback(None), is_moving)
+            self._links.require_running()
+            is_temporary = isinstance(error, UnavailableError) and (error.is_during_takeover or not link.is_reachable())
+            return Refusal(error.with_traceback(None), is_temporary)
 
 
 def _rank_refusal(refusal: Refusal) -> int:
-    return _STATUS_ORDER.index(refusal.status) if refusal.status in _STATUS_ORDER else len(_STATUS_ORDER)
+    status = classify_error(refusal.error).status
+    return _STATUS_ORDER.index(status) if status in _STATUS_ORDER else len(_STATUS_ORDER)

@@ -20,7 +20,9 @@ _POLL_INTERVAL_S = 0.02
 
 
 class RequestDrain:
-    def __init__(self) -> None:
+    def __init__(self, count_streams: Callable[[], int]) -> None:
+        """`count_streams` counts those that this gateway schedules, also for the clients of other gateways."""
+        self._count_streams = count_streams
         self.is_draining = False
         self._requests: dict[asyncio.Task[Any], web.Request] = {}
         self._error: UnavailableError | None = None
@@ -50,11 +52,11 @@ class RequestDrain:
             now_s = get_monotonic_s()
             if self._requests:
                 active_at_s = now_s
-            elif not server.connections or now_s - active_at_s > IDLE_TIME_S:
+            elif not self._count_streams() and (not server.connections or now_s - active_at_s > IDLE_TIME_S):
                 break
         self._error = UnavailableError("the gateway is stopping")
+        abort_requests(self._error)
         if self._requests:
-            abort_requests(self._error)
             for request in self._requests.values():
                 if not request.content.is_eof():
                     request.content.set_exception(self._error)

@@ -1,4 +1,4 @@
-"""Errors in OpenAI's shape, or in Anthropic's for /v1/messages. The path decides, also at a forwarding gateway."""
+"""Errors in OpenAI's shape, or in Anthropic's for /v1/messages. The path decides."""
 
 import logging
 from typing import NamedTuple

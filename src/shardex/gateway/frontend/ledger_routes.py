@@ -12,10 +12,10 @@ from shardex.accounting.reader import LedgerReader
 from shardex.accounting.transfers import has_transfer, transfer_credit
 from shardex.audit.draw import AuditEpoch
 from shardex.errors import NotFoundError, ShardexError
+from shardex.gateway.epochs import PublicEpochs
 from shardex.gateway.frontend.access import authenticate_request, read_body, require_admin
 from shardex.gateway.frontend.parameters import parse_body
 from shardex.gateway.frontend.responses import create_json_response
-from shardex.gateway.scheduler.auditing.epochs import PublicEpochs
 from shardex.ledger.views import MemberView
 from shardex.node.evidence import stream_evidence
 from shardex.node.runtime import Node

@@ -6,34 +6,33 @@ from typing import Any
 
 from aiohttp import web
 
-from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
-from shardex.gateway.frontend.context_limits import ContextLimits
-from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.responses import create_json_response
+from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
-from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.streams.local import LocalScheduler
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
 from shardex.registry.manifest_use import ManifestUseReporter
 from shardex.registry.records import ApiKeyRecord
-from shardex.registry.replicas import list_holders
-
-MAX_FAILURE_AGE_S = 10.0  # Only a request shows that a member has recovered, and clients may wait for `is_servable`.
 
 
 class ModelRoutes:
     def __init__(
-        self, node: Node, engine: Engine, tokenizers: TokenizerCache, coverage: Coverage, forwarder: Forwarder
+        self,
+        node: Node,
+        scheduler: LocalScheduler,
+        tokenizers: TokenizerCache,
+        coverage: Coverage,
+        links: SchedulerLinks,
     ) -> None:
         self.use_reporter = ManifestUseReporter(node.registry, node.node_id)
         self._node = node
-        self._engine = engine
+        self._scheduler = scheduler
         self._tokenizers = tokenizers
         self._coverage = coverage
-        self._context_limits = ContextLimits(node.registry, engine.auditor.judges.status)
-        self._forwarder = forwarder
+        self._links = links
 
     async def list_models(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         return create_json_response({"object": "list", "data": self.describe_models()})
@@ -49,7 +48,7 @@ class ModelRoutes:
         return [self._summarize_model(manifest) for manifest in self._list_manifests()]
 
     def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
-        return self._summarize_model(manifest) | {"context_length": self._context_limits.get_context_length(manifest)}
+        return self._summarize_model(manifest) | {"context_length": self._scheduler.get_context_length(manifest)}
 
     def _list_manifests(self) -> list[VerifiedManifest]:
         names = {manifest.content.name for manifest in self._node.registry.list_current_manifests()}
@@ -58,7 +57,7 @@ class ModelRoutes:
 
     async def wait_for_renewal(self) -> None:
         """A lease that expired during a pause of this process is being renewed, so wait until the recovery ends."""
-        if not self._node.trust.has_lease and (timeout_s := self._engine.admission.recovery.get_remaining_s()):
+        if not self._node.trust.has_lease and (timeout_s := self._scheduler.get_recovery_s()):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._node.link.wait_for_lease(), timeout_s)
 
@@ -71,7 +70,7 @@ class ModelRoutes:
         return manifest
 
     def _select_manifest(self, name: str) -> VerifiedManifest | None:
-        """While a name moves, prefer the manifest that this gateway serves, since a request is forwarded only once."""
+        """While a name moves, prefer the new manifest once it can be served."""
         registry, trust = self._node.registry, self._node.trust
         manifest = registry.get_model(name)
         previous = manifest and registry.get_previous_manifest(registry.models.rows[name])
@@ -79,46 +78,19 @@ class ModelRoutes:
             return manifest
         if trust.is_revoked(manifest):
             return previous
-        return max(
-            (manifest, previous),
-            key=lambda candidate: (self._is_servable(candidate), self._engine.is_servable(candidate.manifest_id)),
-        )
+        return max((manifest, previous), key=self._is_servable)
 
     def _is_servable(self, manifest: VerifiedManifest) -> bool:
-        if self._engine.is_servable(manifest.manifest_id):
-            return self._tokenizers.is_loaded(manifest)
+        if not self._tokenizers.is_loaded(manifest):
+            return False
         counts, outages = self._coverage.count_chains(manifest), self._node.registry.outages.rows
-        return any(
-            count and each not in outages and self._forwarder.is_reachable(each) for each, count in counts.items()
+        other_ids = [each for each, count in counts.items() if count and each != self._node.node_id]
+        return self._scheduler.is_servable(manifest.manifest_id) or any(
+            each not in outages and self._links.get_link(each).is_reachable() for each in other_ids
         )
 
     def _is_blocked(self, manifest: VerifiedManifest) -> bool:
-        """Whether requests fail although the model has a chain. A full audit window is only load while checks run."""
-        engine, manifest_id = self._engine, manifest.manifest_id
-        if not self._node.trust.has_lease or engine.writer.get_failure_duration_s():
-            return True
-        if not engine.auditor.judges.status.can_check(manifest):
-            return True
-        unresponsive_ids = engine.auditor.replica_prober.unresponsive_ids
-        last_holder_ids = list_holders(self._node.registry, manifest_id, len(manifest.content.blocks) - 1)
-        if self._tokenizers.has_default_penalty(manifest) and unresponsive_ids.issuperset(last_holder_ids):
-            return True
-        block_indices = range(len(manifest.content.blocks))
-        if not engine.is_servable(manifest_id):  # Another scheduler's windows are unknown, but fill without a replica.
-            holder_lists = (list_holders(self._node.registry, manifest_id, index) for index in block_indices)
-            return bool(unresponsive_ids) and any(map(unresponsive_ids.issuperset, holder_lists))
-        failed_since_s = get_monotonic_s() - MAX_FAILURE_AGE_S
-        for index in block_indices:
-            members = [
-                each
-                for each in engine.directory.loaders[manifest_id, index]
-                if not (each.is_unresponsive or each.failures.has_lasting_failures(failed_since_s))
-            ]
-            if not any(member.lag.has_room() for member in members) and (
-                not members or unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
-            ):
-                return True
-        return False
+        return self._scheduler.is_blocked(manifest, self._tokenizers.has_default_penalty(manifest))
 
     def _summarize_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
         content = manifest.content

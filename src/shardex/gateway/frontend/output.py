@@ -6,10 +6,10 @@ from typing import Any
 import msgspec
 
 from shardex.errors import InvalidInputError
+from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.formats.encoder import Ending, Output, ResponseEncoder
 from shardex.gateway.frontend.logprobs import LogprobEncoder
 from shardex.gateway.frontend.parameters import ChatParameters, Parameters
-from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.text.call_syntax import CallSyntax
 from shardex.model.text.detokenizer import Detokenizer
@@ -45,7 +45,7 @@ class OutputBuffer:
     def __init__(
         self,
         parameters: Parameters,
-        request: GenerationRequest,
+        choice: Choice,
         tokenizer: IsolatedTokenizer,
         encoder: ResponseEncoder,
         choice_index: int,
@@ -53,28 +53,30 @@ class OutputBuffer:
     ) -> None:
         self.token_ids: list[int] = []
         self.error: Exception | None = None  # Of the tokenizer; `end_output` raises it.
-        self.streams_calls = False
+        self.may_withhold_tokens = self.streams_calls = False
         self.is_in_call = False  # A tool call may have begun, at or before the latest token.
         self.is_withholding = False  # The latest token's event carries nothing of it, because it may be part of a call.
         self.has_disclosed_call = False  # An event has carried a call's text, token IDs or log probabilities.
         self._parameters = parameters
-        self._request = request
+        self._choice = choice
         self._tokenizer = tokenizer
         self._encoder = encoder
         self._choice_index = choice_index
-        eos_token_ids = [*request.manifest.content.eos_token_ids, tokenizer.eos_token_id]
+        eos_token_ids = [*choice.manifest.content.eos_token_ids, tokenizer.eos_token_id]
         self._parser: ReplyParser | None = None
         if isinstance(parameters, ChatParameters):
             reply_format = tokenizer.reply_format
-            state = reply_format.find_reasoning_state(tokenizer, request.prompt_token_ids)
+            state = reply_format.find_reasoning_state(tokenizer, choice.prompt_token_ids)
             tool_options = _create_tool_options(parameters, tokenizer)
             self._parser = ReplyParser(reply_format, state, tool_options)
+            self.may_withhold_tokens = bool(tool_options.schemas) and not parameters.is_buffered
             self.streams_calls = bool(tool_options.streamed_names)
             self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), (), tokenizer.marker_texts)
             eos_token_ids.append(reply_format.special_ids.get(HarmonyTag.CALL))
         else:
-            self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), request.prompt_token_ids)
-        self._stop_token_ids = {*(() if parameters.ignore_eos else eos_token_ids), *(parameters.stop_token_ids or ())}
+            self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), choice.prompt_token_ids)
+        stop_token_ids = [*(() if parameters.ignore_eos else eos_token_ids), *(parameters.stop_token_ids or ())]
+        self.stop_token_ids = {each for each in stop_token_ids if each is not None}
         self._parts: list[str | list[Delta]] = []  # One per token. A string is content.
         self._last_deltas: list[Delta] = []  # From `end_output`.
         self._reasoning_token_count = 0
@@ -82,20 +84,20 @@ class OutputBuffer:
         self._has_stop_token = False
         self._echo_text = echo_text
         self._logprobs: LogprobEncoder | None = None
-        if request.selector and parameters.get_top_logprob_count() is not None:
+        if parameters.get_top_logprob_count() is not None:
             self._logprobs = LogprobEncoder(
                 tokenizer,
-                request.selector.tokens,
+                choice.selected_tokens,
                 isinstance(parameters, ChatParameters),
-                len(request.prompt_token_ids),
+                len(choice.prompt_token_ids),
                 echo_text,
             )
 
     def add_token(self, token_id: int) -> bool:
-        """Return whether generation continues. It never raises: the caller is handling a member's message."""
+        """Return whether generation continues. It never raises: it sets `error` instead."""
         if self._parameters.max_tokens == 0:
             return False
-        self._has_stop_token = token_id in self._stop_token_ids
+        self._has_stop_token = token_id in self.stop_token_ids
         parser = self._parser
         try:
             text = "" if self._has_stop_token else self._detokenizer.add_token(token_id)
@@ -141,7 +143,7 @@ class OutputBuffer:
         return self._encoder.encode_events(self._choice_index, Output(deltas))
 
     def report_failure(self, token_count: int, record: RequestRecord | None) -> None:
-        self._encoder.report_charge(self._choice_index, token_count, self._request, record)
+        self._encoder.report_charge(self._choice_index, token_count, self._choice, record)
 
     async def end_output(self) -> None:
         """Decode the rest of the output. A failure here precedes the record, and so costs nothing."""
@@ -159,7 +161,7 @@ class OutputBuffer:
         self._ending = Ending(reason, self._detokenizer.matched_stop_string, self._reasoning_token_count)
 
     async def _follow_strict_schemas(self, calls: list[tuple[str, str]]) -> bool:
-        schemas, account_id = self._parameters.get_strict_schemas(), self._request.account_id
+        schemas, account_id = self._parameters.get_strict_schemas(), self._choice.account_id
         try:
             for name, arguments in calls:
                 if (schema := schemas.get(name)) and not await self._tokenizer.run_validation(
@@ -186,7 +188,7 @@ class OutputBuffer:
         else:
             deltas = _list_deltas([self._take_echo_text(), *self._parts, self._last_deltas])
             output = Output(deltas, token_ids, await self._encode_first_logprobs(len(token_ids)))
-        encoder.report_charge(self._choice_index, len(token_ids), self._request, record)
+        encoder.report_charge(self._choice_index, len(token_ids), self._choice, record)
         return b"".join([*events, encoder.finish_choice(self._choice_index, output, self._ending)])
 
     def _take_echo_text(self) -> str:
@@ -194,7 +196,7 @@ class OutputBuffer:
         return text
 
     def _encode_events(self, start: int, stop: int) -> bytes:
-        logprobs, offset = self._logprobs, len(self._request.prompt_token_ids)
+        logprobs, offset = self._logprobs, len(self._choice.prompt_token_ids)
         return b"".join(
             self._encode_event(row, logprobs.encode_tokens(offset + row, [token_id]) if logprobs else None)
             for row, token_id in enumerate(self.token_ids[start:stop], start)
@@ -208,7 +210,7 @@ class OutputBuffer:
         """Encode the first `token_count` output tokens, after an echoed prompt, in parts."""
         if self._logprobs is None:
             return None
-        prompt_ids = self._request.prompt_token_ids
+        prompt_ids = self._choice.prompt_token_ids
         token_ids, result = prompt_ids + self.token_ids[:token_count], self._logprobs.encode_tokens(0, [])
         for start in range(0 if self._parameters.echo else len(prompt_ids), len(token_ids), MAX_PART_TOKEN_COUNT):
             await self._encoder.wait_for_turn()

@@ -1,30 +1,13 @@
-"""Turns a request's parameters into the `TokenSelector` of each choice."""
-
-from typing import NamedTuple
+"""Turns a request's parameters into the options of its scheduler's `TokenSelector`, and its grammar."""
 
 from shardex.errors import InvalidInputError
 from shardex.gateway.frontend.parameters import ChatParameters, Parameters
-from shardex.gateway.selector import TokenSelector
 from shardex.manifest.schema import Manifest
-from shardex.model.job import Sampling
-from shardex.model.selection import Adjustments
+from shardex.model.selection import Adjustments, SelectorOptions
 from shardex.model.text.grammar import Constraint, create_json_grammar
 from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
 
 _NO_ADJUSTMENTS = Adjustments()
-
-
-class SelectorFactory(NamedTuple):
-    parameters: Parameters
-    adjustments: Adjustments
-    constraint: Constraint | None
-
-    def create_selector(self, prompt_token_ids: list[int], sampling: Sampling) -> TokenSelector:
-        constraint, parameters = self.constraint and self.constraint.copy(), self.parameters
-        top_count = parameters.get_top_logprob_count()
-        return TokenSelector(
-            prompt_token_ids, sampling, self.adjustments, constraint, top_count, parameters.scores_prompt
-        )
 
 
 def needs_selector(parameters: Parameters, tokenizer: IsolatedTokenizer) -> bool:
@@ -35,13 +18,13 @@ def needs_selector(parameters: Parameters, tokenizer: IsolatedTokenizer) -> bool
     )
 
 
-async def create_selector_factory(
+async def prepare_selector(
     parameters: Parameters,
     tokenizer: IsolatedTokenizer,
     manifest: Manifest,
     account_id: str,
     prompt_token_ids: list[int],
-) -> SelectorFactory:
+) -> tuple[SelectorOptions, Constraint | None]:
     """`prompt_token_ids` is the first prompt, which is the only one of a chat."""
     vocabulary_size = manifest.architecture.vocabulary_size
     adjustments, constraint = parameters.create_adjustments(tokenizer.sampling_defaults), None
@@ -57,4 +40,5 @@ async def create_selector_factory(
         constraint = await Constraint.compile_grammar(
             tokenizer, vocabulary_size, manifest.eos_token_ids, account_id, grammar
         )
-    return SelectorFactory(parameters, adjustments, constraint)
+    top_count = parameters.get_top_logprob_count()
+    return SelectorOptions(adjustments, constraint is not None, top_count, parameters.scores_prompt), constraint

@@ -1,5 +1,6 @@
 """The HTTP server and its routing table."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -24,26 +25,25 @@ from shardex.gateway.frontend.access import (
 from shardex.gateway.frontend.certificate import load_api_certificate
 from shardex.gateway.frontend.completions import CompletionRoutes
 from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListener
-from shardex.gateway.frontend.delivery_reports import DeliveryReceiver
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.draining import RequestDrain
 from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
-from shardex.gateway.frontend.forwarding import REFUSAL_HEADER, REFUSAL_KEY, Forwarder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
 from shardex.gateway.frontend.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, create_json_response
+from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.frontend.status_route import StatusRoute
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.health import HealthMonitor
 from shardex.gateway.heartbeat import send_heartbeats
-from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.streams.local import LocalScheduler
 from shardex.node.runtime import Node
 from shardex.registry import manifest_use
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
-from shardex.tasks import run_cleanup, run_periodically, run_together, start_task
+from shardex.tasks import run_cleanup, run_periodically, run_together
 
 logger = logging.getLogger(__name__)
 
@@ -80,30 +80,29 @@ _KeyedHandler = Callable[[web.Request, ApiKeyRecord], Awaitable[web.StreamRespon
 
 
 class Api:
-    def __init__(self, node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
+    def __init__(self, node: Node, scheduler: LocalScheduler, ledger_reader: LedgerReader) -> None:
         self.certificate = load_api_certificate(node)
         self.connections = connections = ConnectionLimiter(node.config)
-        self.drain = RequestDrain()
+        self.drain = RequestDrain(lambda: scheduler.open_count)
         self._node = node
-        self._engine = engine
+        self._scheduler = scheduler
         self._metrics = metrics = ApiMetrics()
         self._limiter = AccountLimiter(node.config.api_max_open_requests_per_account)
         self.key_age = KeyMirrorAge(node.registry)
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
-        self._forwarder = forwarder = Forwarder(node, self.certificate.client_context)
-        self._deliveries = DeliveryReceiver(node)
-        self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
+        self._links = links = SchedulerLinks(node, scheduler)
+        self._models = ModelRoutes(node, scheduler, tokenizers, self._coverage, links)
         self.use_reporter = self._models.use_reporter
-        dispatcher = Dispatcher(node, engine, self._coverage, forwarder)
-        self._completions = CompletionRoutes(self._models, engine, tokenizers, dispatcher, metrics, node.trust)
+        dispatcher = Dispatcher(node, scheduler, self._coverage, links)
+        self._completions = CompletionRoutes(self._models, scheduler, tokenizers, dispatcher, metrics, node.trust)
         self._ledger = LedgerRoutes(node, ledger_reader)
-        self.health = HealthMonitor(node, engine, self._models.summarize_models)
+        self.health = HealthMonitor(node, scheduler, self._models.summarize_models)
         self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
         node.metrics.add(
-            "api_forwarded_total", "Requests forwarded to other gateways.", lambda: forwarder.forwarded_count
+            "api_remote_streams_total", "Streams opened at other gateways.", lambda: links.remote_stream_count
         )
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
@@ -166,12 +165,11 @@ class Api:
 
     async def close(self) -> None:
         self._tokenizers.close()
-        await self._forwarder.close()
-        await self._deliveries.close()
+        await asyncio.gather(self._links.close(), self._scheduler.close())
 
     def abort_requests(self, error: UnavailableError) -> None:
-        self._engine.abort_requests(error)
-        self._forwarder.abort_requests(error)
+        self._scheduler.abort_requests(error)
+        self._links.abort_remote_streams(error)
 
     def _require_key(self, handler: _KeyedHandler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
@@ -198,8 +196,7 @@ class Api:
         open_request = request[OPEN_REQUEST_KEY] = self._limiter.acquire(caller.account_id)
         try:
             if request.method == "POST":
-                with self._deliveries.open_delivery(request):
-                    response = await handler(request, caller)
+                response = await handler(request, caller)
             else:
                 async with self._limiter.query_semaphores[caller.account_id]:
                     response = await handler(request, caller)
@@ -220,7 +217,7 @@ class Api:
 
     def _report_errors(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            request[REQUEST_ID_KEY] = self._engine.create_request_id()
+            request[REQUEST_ID_KEY] = self._scheduler.create_request_id()
             try:
                 self.drain.add_request(request)
                 return await handler(request)
@@ -244,8 +241,6 @@ class Api:
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     if request_id := request.get(REQUEST_ID_KEY):  # aiohttp refuses an unknown `Expect` header before any handler.
         response.headers[REQUEST_ID_HEADER] = request_id
-    if refusal := request.get(REFUSAL_KEY):
-        response.headers[REFUSAL_HEADER] = refusal
     # A page of another origin may not read the keyless reports of a gateway on a private network.
     if "Origin" in request.headers and not request.path.startswith(("/v1/status", "/metrics")):
         response.headers.update(_CORS_HEADERS)
@@ -274,10 +269,10 @@ def _is_server_fault(record: logging.LogRecord) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> AsyncIterator[Api]:
+async def serve_api(node: Node, scheduler: LocalScheduler, ledger_reader: LedgerReader) -> AsyncIterator[Api]:
     """Listen until exit, then give open requests DRAIN_TIMEOUT_S to finish."""
     config = node.config
-    api = Api(node, engine, ledger_reader)
+    api = Api(node, scheduler, ledger_reader)
     server_logger.addFilter(_is_server_fault)
     runner = web.AppRunner(
         api.create_application(),
@@ -297,7 +292,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         except OSError as error:
             raise UnavailableError(f"cannot listen on api_port={config.api_port}: {error}") from None
         resources.callback(listener.close)
-        resources.callback(start_task(api.certificate.trust_api_authority(node)).cancel)
+        resources.callback(scheduler.refuse_remote_streams)
         logger.info("API is serving at %s", config.get_api_url())
         yield api
 
@@ -309,9 +304,9 @@ async def _drain_requests(runner: web.AppRunner, api: Api) -> None:
         await run_cleanup(runner.cleanup())
 
 
-async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
+async def run_api(node: Node, scheduler: LocalScheduler, ledger_reader: LedgerReader) -> None:
     """Serve until cancelled. The engine and the ledger writer must outlive this call, which drains open requests."""
-    async with serve_api(node, engine, ledger_reader) as api:
+    async with serve_api(node, scheduler, ledger_reader) as api:
         reporting = run_periodically(api.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S)
         confirming = run_periodically(api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
         await run_together(
@@ -319,5 +314,5 @@ async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> No
             api.health.run(),
             reporting,
             confirming,
-            send_heartbeats(node, engine.is_ready),
+            send_heartbeats(node, scheduler.is_ready),
         )

@@ -14,7 +14,6 @@ from aiohttp.http import StreamWriter
 
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.frontend.connections import get_descriptor
-from shardex.gateway.frontend.delivery_reports import MANIFEST_HEADER, REMOTE_DELIVERY_KEY, REPORT_INTERVAL_S
 from shardex.gateway.frontend.errors import encode_error_event
 from shardex.gateway.frontend.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.frontend.responses import EventStreamResponse
@@ -22,6 +21,7 @@ from shardex.gateway.frontend.responses import EventStreamResponse
 # A writable socket accepts more than this, so no event stays in a transport's buffer, which TLS would hide.
 POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
+PAUSE_POLL_INTERVAL_S = 0.02
 HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 
@@ -50,7 +50,6 @@ class _KeepaliveTimer:
 class EventStream:
     """One streamed response. A token counts as sent, and so is charged, when its event is written to the socket.
 
-    That of a forwarded request is the socket of the forwarding gateway's client.
     `require_sendable` may raise ShardexError just before a queued token is written, which aborts the stream.
     No token is written while `is_paused` returns True.
     """
@@ -58,8 +57,8 @@ class EventStream:
     def __init__(
         self,
         request: web.Request,
-        require_sendable: Callable[[], None] = lambda: None,
-        is_paused: Callable[[], bool] = lambda: False,
+        require_sendable: Callable[[], None],
+        is_paused: Callable[[], bool],
     ) -> None:
         self.is_flushed = asyncio.Event()  # Set while no event is queued.
         self.is_flushed.set()
@@ -70,12 +69,10 @@ class EventStream:
         self._response = EventStreamResponse()
         self._is_chunked = request.version >= HttpVersion11
         self._queue: collections.deque[tuple[bytes, Callable[[], None] | None]] = collections.deque()
-        self._remote = request.get(REMOTE_DELIVERY_KEY)
-        self._written_size_bytes = 0
         self._is_direct = False  # The headers were sent, and the queue is empty.
         self._unpolled_size_bytes = 0
         self._wakeup = asyncio.Event()
-        self._error: ShardexError | None = None
+        self._error: Exception | None = None
 
     async def send_response(
         self, generation: Coroutine[Any, Any, bytes], admitted: asyncio.Future[None]
@@ -85,7 +82,7 @@ class EventStream:
         The status line is sent with the first token, or `HEADER_DELAY_S` after `admitted`. An earlier failure is an
         HTTP error.
         """
-        response, timer = self._response, _KeepaliveTimer(self._send_keepalive)
+        response, timer = self._response, _KeepaliveTimer(functools.partial(self._send_keepalive, admitted))
         admitted.add_done_callback(lambda _: None if response.prepared else timer.restart(HEADER_DELAY_S))
         task = asyncio.create_task(generation)
         task.add_done_callback(lambda _: self._wakeup.set())
@@ -111,23 +108,6 @@ class EventStream:
             task.cancel()
         return response
 
-    def set_manifest_id(self, manifest_id: str) -> None:
-        """Tell a forwarding gateway which manifest's revocation ends this stream."""
-        if self._remote:
-            self._response.headers[MANIFEST_HEADER] = manifest_id
-
-    def get_size_bytes(self) -> int:
-        """Return the size of the written and queued events."""
-        return self._written_size_bytes + sum(len(event) for event, _ in self._queue)
-
-    def watch_reports(self) -> asyncio.Future[bool | None] | None:
-        """Return a future that is done once no written event awaits a forwarding gateway's report, if any does."""
-        if not (self._remote and self._remote.callbacks):
-            return None
-        future: asyncio.Future[bool | None] = asyncio.get_running_loop().create_future()
-        self._remote.call_when_sent(self._remote.callbacks[-1][0], future.set_result)
-        return future
-
     def send_event(self, event: bytes, on_sent: Callable[[], None] | None = None) -> None:
         """Write or queue `event`. `on_sent` marks output that is charged, and that an abort drops."""
         # Writing to the transport saves waking the handler for every token; see journal/http-layer.md.
@@ -136,8 +116,8 @@ class EventStream:
             self._unpolled_size_bytes += len(event)
             if (transport := self._transport) and not transport.is_closing():
                 transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
-                if not transport.is_closing():  # A failed write closes it.
-                    self._record_write(event, on_sent)
+                if on_sent and not transport.is_closing():  # A failed write closes it.
+                    on_sent()
         elif not self._error:
             if not self._queue:
                 self._is_direct = False
@@ -145,24 +125,11 @@ class EventStream:
                 self._wakeup.set()
             self._queue.append((event, on_sent))
 
-    def abort(self, error: ShardexError) -> None:
+    def abort(self, error: Exception) -> None:
         """Drop the queued tokens, and end the stream with `error`."""
         self._error, self._is_direct = self._error or error, False
         self._queue = collections.deque((event, None) for event, on_sent in self._queue if not on_sent)
         self._wakeup.set()
-
-    def _record_write(self, event: bytes, on_sent: Callable[[], None] | None) -> None:
-        if on_sent and self._remote:
-            self._remote.call_when_sent(self._written_size_bytes, functools.partial(self._handle_report, on_sent))
-        elif on_sent:
-            on_sent()
-        self._written_size_bytes += len(event)
-
-    def _handle_report(self, on_sent: Callable[[], None], is_sent: bool | None) -> None:
-        if is_sent:
-            on_sent()
-        elif is_sent is None:  # Its lease has expired, so it relays no more events.
-            self.abort(UnavailableError("the forwarding gateway has stopped reporting what it sent"))
 
     async def _send_next_event(self) -> None:
         """Write one queued event, or wait until the queue, the socket or the generation changes."""
@@ -174,7 +141,7 @@ class EventStream:
             self.is_flushed.set()
             await self._wakeup.wait()
         elif self._queue[0][1] and self._is_paused():
-            await asyncio.sleep(REPORT_INTERVAL_S)
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
         elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():
             event, on_sent = self._queue.popleft()
             try:
@@ -184,7 +151,8 @@ class EventStream:
                 self.abort(error)
                 return
             self._unpolled_size_bytes += len(event)
-            self._record_write(event, on_sent)
+            if on_sent:
+                on_sent()
             await cast(StreamWriter, self._request.writer).write(event, drain=False)
         else:
             await self._wait_for_socket()
@@ -213,8 +181,8 @@ class EventStream:
             except OSError as error:
                 self.abort(UnavailableError(f"cannot wait for the client: {error}"))
 
-    def _send_keepalive(self) -> None:
-        if not self._queue:
+    def _send_keepalive(self, admitted: asyncio.Future[None]) -> None:
+        if admitted.done() and not self._queue:  # The headers hold the request ID, which comes with the admission.
             self.send_event(_KEEPALIVE_COMMENT)
 
     def _get_last_events(self, task: asyncio.Task[bytes]) -> bytes:

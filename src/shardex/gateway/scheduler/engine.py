@@ -6,7 +6,7 @@ import contextlib
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.request import GenerationRequest, OutputSink
+from shardex.gateway.request import GenerationRequest, OutputSink, OversizedRequestError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
 from shardex.gateway.scheduler.admission.slots import SlotPool
@@ -24,7 +24,6 @@ from shardex.gateway.scheduler.running.watchdog import Watchdog
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.text.tokenizer import ContextLengthError
 from shardex.node.runtime import Node
 from shardex.registry.records import OutageCause
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
@@ -34,10 +33,6 @@ ABORT_RECORD_TIMEOUT_S = 0.5  # A stopping gateway closes its connections 1 s af
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
 MAX_SELECTING_REQUEST_COUNT = 256  # Per gateway. Their tokens may each need a replica.
 _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
-
-
-class OversizedRequestError(ContextLengthError):
-    """The request exceeds the limits of this scheduler's members, or of the replicas."""
 
 
 class Engine:

@@ -27,8 +27,8 @@ class Block:
 
 
 class BlockEncoder(ResponseEncoder):
-    def __init__(self, parameters: Parameters, request_id: str, prompt_token_count: int, choice_count: int) -> None:
-        super().__init__(parameters, request_id, prompt_token_count, choice_count)
+    def __init__(self, parameters: Parameters, prompt_token_count: int, choice_count: int) -> None:
+        super().__init__(parameters, prompt_token_count, choice_count)
         self._blocks: list[Block] = []
         self._open_block: Block | None = None
 

@@ -17,8 +17,8 @@ END_EVENT = b"data: [DONE]\n\n"
 class CompletionsEncoder(ResponseEncoder):
     """The choice that ends last also ends the response."""
 
-    def __init__(self, parameters: Parameters, request_id: str, prompt_token_count: int, choice_count: int) -> None:
-        super().__init__(parameters, request_id, prompt_token_count, choice_count)
+    def __init__(self, parameters: Parameters, prompt_token_count: int, choice_count: int) -> None:
+        super().__init__(parameters, prompt_token_count, choice_count)
         self._is_chat = isinstance(parameters, ChatParameters)
         self.needs_opening &= self._is_chat
         self._has_tools = bool(parameters.get_callable_tool_names())
@@ -27,19 +27,24 @@ class CompletionsEncoder(ResponseEncoder):
         self._ended_choices: dict[int, dict[str, Any]] = {}
         chat_object = "chat.completion.chunk" if parameters.stream else "chat.completion"
         self._header: dict[str, Any] = {
-            "id": request_id,
+            "id": "",
             "object": chat_object if self._is_chat else "text_completion",
             "created": int(time.time()),
             "model": parameters.model,
         }
         if parameters.stream and parameters.stream_options and parameters.stream_options.include_usage:
             self._header["usage"] = None
+        self._text_event_format = b""
+
+    def set_request_id(self, request_id: str) -> None:
+        super().set_request_id(request_id)
+        self._header["id"] = request_id
         # Most events differ only in their index, text and token ID. `%.0a` takes the ID and prints nothing.
         self._text_event_format = frame_event(
             encode_json(self._header)[:-1].replace(b"%", b"%%")
             + b',"choices":[{"index":%d,"finish_reason":null,"logprobs":null,'
             + (b'"delta":{"content":%b}' if self._is_chat else b'"text":%b')
-            + (b',"token_ids":[%d]}]}' if parameters.return_token_ids else b"%.0a}]}")
+            + (b',"token_ids":[%d]}]}' if self._parameters.return_token_ids else b"%.0a}]}")
         )
 
     def encode_text_event(self, index: int, text: str, token_id: int) -> bytes:

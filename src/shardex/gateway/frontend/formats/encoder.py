@@ -6,8 +6,8 @@ import secrets
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.parameters import Parameters
-from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.text.reply_deltas import Delta, DeltaKind
 
@@ -35,16 +35,20 @@ def create_call_id() -> str:
 class ResponseEncoder(abc.ABC):
     """Encodes one response in the format of its route. Each output must be encoded once, in order."""
 
-    def __init__(self, parameters: Parameters, request_id: str, prompt_token_count: int, choice_count: int) -> None:
+    def __init__(self, parameters: Parameters, prompt_token_count: int, choice_count: int) -> None:
         self.choice_count = choice_count
         self.needs_opening = bool(parameters.stream)
         self._parameters = parameters
-        self._request_id = request_id
+        self._request_id = ""
         self._prompt_token_count = prompt_token_count
         self._cached_token_counts: dict[int, int] = {}  # By choice index, as are the next two.
         self._output_token_counts: dict[int, int] = {}
         self._provenances: dict[int, dict[str, Any]] = {}  # Of the choices that succeeded or were charged.
         self._turn_lock = asyncio.Lock()
+
+    def set_request_id(self, request_id: str) -> None:
+        """Call this before any output is encoded."""
+        self._request_id = request_id
 
     async def wait_for_turn(self) -> None:
         """Let the event loop run between the parts of a large response, however many of its choices end together."""
@@ -74,24 +78,22 @@ class ResponseEncoder(abc.ABC):
         """Like `finish_choice`, in a format that has several choices."""
         raise error
 
-    def report_charge(
-        self, index: int, token_count: int, request: GenerationRequest, record: RequestRecord | None
-    ) -> None:
+    def report_charge(self, index: int, token_count: int, choice: Choice, record: RequestRecord | None) -> None:
         """Include a choice in `usage` and `shardex`. `record` is None while it is not durable."""
         self._output_token_counts[index] = token_count
         if record and index % (self._parameters.n or 1) == 0:  # Each prompt counts once.
             self._cached_token_counts[index] = record.cached_token_count
-        provenance = self._provenances[index] = _create_provenance(request, record)
+        provenance = self._provenances[index] = _create_provenance(choice, record)
         if self.choice_count > 1:
-            provenance["request_id"] = request.request_id
+            provenance["request_id"] = choice.request_id
 
     @abc.abstractmethod
     def _encode_opening(self) -> bytes: ...
 
 
-def _create_provenance(request: GenerationRequest, record: RequestRecord | None) -> dict[str, Any]:
+def _create_provenance(choice: Choice, record: RequestRecord | None) -> dict[str, Any]:
     if record is None:
-        return {"manifest_id": request.manifest.manifest_id, "jobs": None}
+        return {"manifest_id": choice.manifest.manifest_id, "jobs": None}
     jobs = [
         {
             "member_id": job.signed_receipt.receipt.member_id,
@@ -100,7 +102,7 @@ def _create_provenance(request: GenerationRequest, record: RequestRecord | None)
         }
         for job in record.jobs
     ]
-    provenance: dict[str, Any] = {"manifest_id": request.manifest.manifest_id, "jobs": jobs}
-    if request.is_fully_verified or record.fee:
+    provenance: dict[str, Any] = {"manifest_id": choice.manifest.manifest_id, "jobs": jobs}
+    if choice.is_fully_verified or record.fee:
         provenance["fee"] = record.fee
     return provenance

@@ -19,15 +19,13 @@ _EVENT_PREFIXES = {
 
 
 class ResponsesEncoder(BlockEncoder):
-    def __init__(
-        self, parameters: ResponsesParameters, request_id: str, prompt_token_count: int, choice_count: int
-    ) -> None:
-        super().__init__(parameters, request_id, prompt_token_count, choice_count)
+    def __init__(self, parameters: ResponsesParameters, prompt_token_count: int, choice_count: int) -> None:
+        super().__init__(parameters, prompt_token_count, choice_count)
         self._namespaced_names = parameters.namespaced_names
         self._sequence_numbers = itertools.count()
         self._response: dict[str, Any] = {
             **parameters.echoed_fields,
-            "id": request_id,
+            "id": "",
             "object": "response",
             "created_at": int(time.time()),
             "model": parameters.model,
@@ -38,6 +36,10 @@ class ResponsesEncoder(BlockEncoder):
             "output": [],
             "usage": None,
         }
+
+    def set_request_id(self, request_id: str) -> None:
+        super().set_request_id(request_id)
+        self._response["id"] = request_id
 
     def finish_choice(self, index: int, output: Output, ending: Ending) -> bytes:
         events = self._add_output(output) + self._close_block()

@@ -18,12 +18,12 @@ from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.chain.checks import SCREEN_SALT
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
+from shardex.gateway.epochs import Epochs
 from shardex.gateway.scheduler.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.scheduler.auditing.check_batches import CheckBatches
 from shardex.gateway.scheduler.auditing.check_driver import CheckDriver
 from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.auditing.claims import Claims
-from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.judges import Judges
 from shardex.gateway.scheduler.auditing.relay import Relay

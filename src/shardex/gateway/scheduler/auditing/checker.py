@@ -14,7 +14,7 @@ from shardex.audit.policy import ExcuseCause
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError, ShardexError
-from shardex.gateway.scheduler.auditing.epochs import Epochs
+from shardex.gateway.epochs import Epochs
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence, request_signature
 from shardex.gateway.scheduler.auditing.judges import Judges
 from shardex.gateway.scheduler.auditing.relay import Relay

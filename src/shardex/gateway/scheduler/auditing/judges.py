@@ -36,10 +36,10 @@ from shardex.errors import (
     UnauthorizedError,
     UnavailableError,
 )
+from shardex.gateway.prober import ServiceProber
 from shardex.gateway.scheduler.auditing.replica_status import ReplicaStatus
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.edges import copy_edge_suffix, prepare_job_input
-from shardex.gateway.scheduler.prober import ServiceProber
 from shardex.gateway.selector import ReadRows
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE, Array

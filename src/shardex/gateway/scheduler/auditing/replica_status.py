@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from shardex.audit.judge import estimate_check_memory_bytes
 from shardex.chain.checks import GetJudgeStatus
 from shardex.errors import UnavailableError
-from shardex.gateway.scheduler.prober import ServiceProber
+from shardex.gateway.prober import ServiceProber
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.manifest.schema import VerifiedManifest
 from shardex.registry.registry import Registry

@@ -20,7 +20,7 @@ from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, BlockKey
 from shardex.errors import NoRouteError, ProtocolError, ShardexError, UnavailableError
-from shardex.gateway.scheduler.auditing.epochs import Epochs
+from shardex.gateway.epochs import Epochs
 from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError, Relay
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest, prepare_job_input

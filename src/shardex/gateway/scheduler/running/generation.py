@@ -16,7 +16,12 @@ from shardex.errors import (
     UnavailableError,
     VerificationError,
 )
-from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT, GenerationRequest, OutputSink
+from shardex.gateway.request import (
+    MAX_FULLY_VERIFIED_TOKEN_COUNT,
+    STALLED_COMMIT_DURATION_S,
+    GenerationRequest,
+    OutputSink,
+)
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
@@ -48,7 +53,6 @@ RESERVATION_DELAY_S = 1.5
 FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
 RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which a stream is ahead of its deadlines.
 MAX_RECOMPUTATION_WAIT_S = 30.0
-STALLED_COMMIT_DURATION_S = 2.0  # A conviction during a shorter commit counts as one after the response.
 FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fence, and a pause costs a failover.
 
 
@@ -95,16 +99,12 @@ class Generation:
         if not sink.is_buffered:
             self._on_token = functools.partial(self._schedule_stream_record, billing, MIN_INTERIM_RECORD_INTERVAL_S)
         try:
-            try:
+            await self._run_attempts(billing)
+            self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)  # The checks do not wait for the front end.
+            # A member may be convicted while a tool call is validated.
+            while not await sink.end_output(lambda: self._find_convicted_index() is not None):
+                self._policy.reject_output(self._discard_convicted_tokens())
                 await self._run_attempts(billing)
-                # A member may be convicted while a tool call is validated.
-                while not await sink.end_output(lambda: self._find_convicted_index() is not None):
-                    self._policy.reject_output(self._discard_convicted_tokens())
-                    await self._run_attempts(billing)
-            except ShardexError:
-                if not sink.is_buffered:
-                    await self._wait_for_sink(billing, release_capacity)
-                raise
             await self._wait_for_sink(billing, release_capacity)
         except BaseException:
             await self._wait_for_sent_count(billing, release_capacity)
@@ -155,7 +155,7 @@ class Generation:
         if not self._policy.abort_error:
             self._withdraw_record = billing.withdraw_record
             try:
-                return await billing.commit_record(len(self.token_ids), is_interim=False, is_sent=self._sink.is_sent)
+                return await billing.commit_record(self._sink.output_count, False, self._sink.is_sent)
             except InsufficientCreditError as error:
                 self._policy.abort(error)
             except ShardexError as error:
@@ -246,6 +246,8 @@ class Generation:
             self._chains.close_attempt(attempt, self.request, self.token_ids)
         if not self.request.is_fully_verified and len(self.token_ids) > first_index:
             self._routes[first_index] = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)]
+        if self._find_convicted_index() is not None:
+            await self._sink.update_progress()
         if self._find_convicted_index() is not None:
             conviction_error = self._discard_convicted_tokens()
             error = error or conviction_error
@@ -415,6 +417,8 @@ class Generation:
             interval_s = compute_stream_record_interval_s(self._chains.admission.running_count)
             self._on_token = functools.partial(self._schedule_stream_record, billing, interval_s)
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
+            if self._on_token and self._sink.sent_count < self._sink.released_count:  # An acknowledgement is late.
+                self._on_token()
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
         self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
 

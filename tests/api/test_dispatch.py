@@ -2,7 +2,6 @@ import asyncio
 import collections
 import contextlib
 import itertools
-import socket
 import ssl
 from pathlib import Path
 from types import SimpleNamespace
@@ -15,7 +14,6 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
 from shardex.gateway.frontend.certificate import load_api_certificate
 from shardex.gateway.frontend.dispatch import rank_schedulers
-from shardex.gateway.frontend.target_health import TargetHealth
 from shardex.gateway.scheduler.engine import OversizedRequestError
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
@@ -33,9 +31,9 @@ from tests.api.harness import (
     register_partition,
     register_scheduler,
     start_gateway,
+    wait_for_link,
 )
 from tests.support import wait_until
-from tests.virtual_time import run_in_virtual_time
 
 PATH = "/v1/completions"
 BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 2, "return_token_ids": True}
@@ -47,7 +45,7 @@ async def remote(registry, packed_model, gateway):
     async with start_gateway(registry, packed_model) as remote:
         await register_scheduler(remote, packed_model.manifest)
         gateway.engine.has_chain = False
-        await gateway.api.refresh()
+        await wait_for_link(gateway, remote)
         yield remote
 
 
@@ -62,14 +60,6 @@ async def test_request_is_served_by_the_live_scheduler_of_its_model(registry, pa
     assert (await client.get_json(f"/v1/models/{MODEL_NAME}"))["is_servable"]
 
 
-async def test_reports_of_a_forwarder_that_is_not_registered_yet_are_accepted(gateway, remote, client):
-    """A report of an unknown delivery would end the stream, and its tokens would be charged although not relayed."""
-    assert gateway.node.node_id not in remote.node.registry.services.rows
-    await wait_until(lambda: remote.node.endpoint.connections)
-    assert "shardex" in [event async for event in client.stream_events(PATH, BODY)][-1]
-    assert [gateway_id for gateway_id, _ in remote.api._deliveries._deliveries] == [gateway.node.node_id]
-
-
 @pytest.fixture
 async def schedulers(registry, packed_model):
     """Three gateways that each have a partition of the model."""
@@ -77,10 +67,15 @@ async def schedulers(registry, packed_model):
         gateways = [await resources.enter_async_context(start_gateway(registry, packed_model)) for _ in range(3)]
         for each in gateways:
             await register_scheduler(each, packed_model.manifest)
-        await wait_until(
-            lambda: all(len(each.api._forwarder._reporter._gateways.connections) == 2 for each in gateways)
-        )
+        for frontend, scheduler in itertools.permutations(gateways, 2):
+            await wait_for_link(frontend, scheduler)
         yield gateways
+
+
+async def read_response(url, body):
+    headers = {"Authorization": f"Bearer {API_KEYS['alice']}"}
+    async with aiohttp.request("POST", url + PATH, json=body, headers=headers) as response:
+        return await response.read()
 
 
 async def send_request(gateway, body=BODY, path=PATH):
@@ -88,63 +83,15 @@ async def send_request(gateway, body=BODY, path=PATH):
         return await client.post_json(path, body)
 
 
-async def test_stream_is_retried_after_a_failed_connection(
-    monkeypatch, registry, packed_model, gateway, remote, client
-):
-    forwarder = gateway.api._forwarder
-    with socket.socket() as closed:  # Bound but not listening, so it refuses connections.
-        closed.bind(("127.0.0.1", 0))
-        dead_url = f"http://127.0.0.1:{closed.getsockname()[1]}"
-        await register_absent_scheduler(registry, packed_model.manifest, dead_url)
-        await wait_until(lambda: forwarder._reporter.is_connected(remote.node.node_id))
-        monkeypatch.setattr(forwarder._reporter, "is_connected", lambda _: True)  # Its node port still answers.
-        scheduler_ids = [dead_url, remote.node.node_id]
-        monkeypatch.setattr("shardex.gateway.frontend.dispatch.rank_schedulers", lambda *_: scheduler_ids)
-        post = mock.Mock(wraps=forwarder._session.post)
-        monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
-        events = [event async for event in client.stream_events(PATH, BODY)]
-    assert [call.args[0] for call in post.call_args_list] == [dead_url + PATH, remote.url + PATH]
-    assert "shardex" in events[-1] and len(remote.engine.requests) == 1
-
-
-async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(
-    monkeypatch, registry, packed_model, gateway, remote, client
-):
-    forwarder, refusals = gateway.api._forwarder, [False, False]
-    await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
-    await wait_until(lambda: forwarder._reporter.is_connected(remote.node.node_id))
-
-    def is_connected(gateway_id):  # The other gateway has closed only its API port.
-        return refusals.pop() if refusals and gateway_id == remote.node.node_id else True
-
-    monkeypatch.setattr(forwarder._reporter, "is_connected", is_connected)
-    forwarder._targets[remote.node.node_id].is_listening = False  # The latest probe preceded the restart.
-    await client.post_json(PATH, BODY)
-    assert (len(remote.engine.requests), refusals) == (1, [])
-
-
-@pytest.mark.parametrize("has_stopped_gateway", [False, True])
-async def test_only_target_is_dialled_again_after_a_timeout(
-    monkeypatch, registry, packed_model, gateway, remote, client, has_stopped_gateway
-):
-    forwarder = gateway.api._forwarder
-    if has_stopped_gateway:
-        await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
-    post = mock.Mock(wraps=forwarder._session.post, side_effect=[aiohttp.ConnectionTimeoutError(), mock.DEFAULT])
-    monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
-    await client.post_json(PATH, BODY)
-    assert len(remote.engine.requests) == 1
-
-
 async def test_request_waits_until_its_partition_is_taken_over(monkeypatch, registry, packed_model, gateway, client):
-    dead_url, forwarder = f"http://127.0.0.1:{find_free_port()}", gateway.api._forwarder
+    dead_url, dispatcher = f"http://127.0.0.1:{find_free_port()}", gateway.api._completions._dispatcher
     await register_absent_scheduler(registry, packed_model.manifest, dead_url)
     gateway.engine.has_chain = False
-    monkeypatch.setattr(forwarder, "forward_request", forward := mock.AsyncMock(wraps=forwarder.forward_request))
+    monkeypatch.setattr(dispatcher, "_try_scheduler", try_scheduler := mock.AsyncMock(wraps=dispatcher._try_scheduler))
     async with start_gateway(registry, packed_model) as successor:
         await register_gateway(successor)
         response = asyncio.create_task(client.post_json(PATH, BODY))
-        await wait_until(lambda: forward.call_count > 1)
+        await wait_until(lambda: try_scheduler.call_count > 1)
         successor.engine.is_moving = True  # Its members have not connected yet, and then wait for their checks.
         successor.engine.scripts = [[UnavailableError("no member")], [OverloadedError("no window")]]
         await registry.partitions.put(
@@ -185,11 +132,11 @@ async def test_gateway_with_only_standbys_serves_a_lost_model_but_no_overload(ga
     assert (len(remote.engine.requests), len(gateway.engine.requests)) == (1, not is_full)
 
 
-async def test_overload_is_forwarded_to_few_schedulers(monkeypatch, schedulers):
+async def test_overload_reaches_few_schedulers(monkeypatch, schedulers):
     monkeypatch.setattr("shardex.gateway.frontend.dispatch.FULL_MEMORY_S", 3600)
     for each in schedulers:
         each.engine.scripts = [[OverloadedError("full")]] * 5
-        each.api._completions._fair_share = mock.Mock()
+        each.api._scheduler._fair_share = mock.Mock()
     for _ in range(5):
         with pytest.raises(ApiError, match="HTTP 429"):
             await send_request(schedulers[0])
@@ -215,7 +162,7 @@ def test_schedulers_get_keys_in_proportion_to_their_chains_and_keep_them():
     assert all(rank_schedulers(counts | {"new": 2}, key)[0] in ("new", first_ids[key]) for key in keys)
 
 
-async def test_gateways_that_share_an_api_url_are_dialled_directly(registry, packed_model):
+async def test_gateways_that_share_an_api_url_serve_one_another(registry, packed_model):
     api_url = f"http://127.0.0.1:{find_free_port()}"
     async with (
         start_gateway(registry, packed_model, api_url=api_url) as local,
@@ -223,12 +170,14 @@ async def test_gateways_that_share_an_api_url_are_dialled_directly(registry, pac
     ):
         await register_gateway(local)
         await register_scheduler(remote, packed_model.manifest)
-        local.url, local.engine.has_chain = local.node.config.get_direct_api_url(), False
+        local.url, local.engine.has_chain = f"http://127.0.0.1:{local.node.config.api_port}", False
         await send_request(local)
-        assert [gateway_id for gateway_id, _ in remote.api._deliveries._deliveries] == [local.node.node_id]
+        assert len(remote.engine.requests) == 1
 
 
-async def test_request_that_exceeds_the_local_members_is_forwarded(registry, packed_model, gateway, remote, client):
+async def test_request_that_exceeds_the_local_members_is_served_elsewhere(
+    registry, packed_model, gateway, remote, client
+):
     gateway.engine.has_chain = True
     await register_partition(registry, packed_model.manifest, gateway.node.node_id)
     gateway.engine.require_member_capacity = mock.Mock(side_effect=OversizedRequestError("too large"))
@@ -238,19 +187,73 @@ async def test_request_that_exceeds_the_local_members_is_forwarded(registry, pac
         await client.post_json(PATH, BODY)
 
 
-async def test_request_is_not_forwarded_without_a_connection_for_reports(monkeypatch, gateway, remote, client):
-    """Its answer would be charged before it is relayed, so a revocation could not drop it."""
-    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0.05)
-    monkeypatch.setattr(gateway.api._forwarder._reporter, "_gateways", mock.Mock(connections={}))
-    with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
-        await anext(client.stream_events(PATH, BODY))
-    with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
-        await client.post_json(PATH, BODY)
-    assert not remote.engine.requests
-    assert not (await client.get_json("/v1/models"))["data"][0]["is_servable"]
+async def test_front_end_that_is_not_registered_yet_is_served(gateway, remote, client):
+    assert gateway.node.node_id not in remote.node.registry.services.rows
+    assert "shardex" in [event async for event in client.stream_events(PATH, BODY)][-1]
 
 
-async def test_revoked_front_end_is_refused_since_it_could_relay_nothing(gateway, remote, client):
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_request_is_repeated_after_a_lost_connection(gateway, remote, client, is_streamed):
+    link = await wait_for_link(gateway, remote)
+    body = {**BODY, "stream": is_streamed}
+    with mock.patch.object(link._channel, "send"):  # The request is lost with the connection.
+        response = asyncio.create_task(read_response(gateway.url, body))
+        await wait_until(lambda: link.streams)
+        link._channel.close()
+    assert b'"finish_reason":"length"' in await response
+    assert len(remote.engine.requests) == 1
+
+
+async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(
+    registry, packed_model, gateway, remote, client
+):
+    remote.api._scheduler.refuse_remote_streams()
+    link = await wait_for_link(gateway, remote)
+    async with start_gateway(registry, packed_model) as restarted:
+        await register_partition(registry, packed_model.manifest, restarted.node.node_id)
+        response = asyncio.create_task(client.post_json(PATH, BODY))
+        await wait_until(lambda: link.opened_count)
+        await register_gateway(restarted)
+        await response
+        assert (len(remote.engine.requests), len(restarted.engine.requests)) == (0, 1)
+
+
+async def test_stopping_gateway_finishes_the_streams_of_other_gateways(registry, packed_model, gateway):
+    gateway.engine.has_chain = False
+    async with start_gateway(registry, packed_model) as remote:
+        await register_scheduler(remote, packed_model.manifest)
+        remote.engine.step_duration_s = 0.1
+        response = asyncio.create_task(read_response(gateway.url, {**BODY, "max_tokens": 35, "stream": True}))
+        await wait_until(lambda: remote.engine.requests)
+    assert (await response).endswith(b"[DONE]\n\n")
+
+
+async def test_paused_scheduler_loses_its_open_request_and_is_used_once_it_recovers(
+    monkeypatch, gateway, remote, client
+):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
+    link = await wait_for_link(gateway, remote)
+    with mock.patch.object(remote.api._scheduler, "handle_message"):
+        response = asyncio.create_task(client.post_json(PATH, BODY))
+        await wait_until(lambda: not link.is_reachable())
+        with pytest.raises(ApiError, match="does not answer at its listen_port"):
+            await client.post_json(PATH, BODY)
+        assert not (await client.get_json("/v1/models"))["data"][0]["is_servable"]
+        with pytest.raises(ApiError, match="lost the gateway"):
+            await response
+    await wait_for_link(gateway, remote)
+    await client.post_json(PATH, BODY)
+
+
+async def test_scheduler_without_a_lease_is_avoided_until_it_has_one(gateway, remote):
+    link = await wait_for_link(gateway, remote)
+    with mock.patch.object(type(remote.node.trust), "has_lease", False):
+        link.send_heartbeat()
+        await wait_until(lambda: not link.is_reachable())
+    await wait_for_link(gateway, remote)
+
+
+async def test_revoked_front_end_is_refused(gateway, remote, client):
     remote.node.trust.is_service_revoked = lambda node_id: node_id == gateway.node.node_id
     with pytest.raises(ApiError, match=r"is revoked.*HTTP 503"):
         await anext(client.stream_events(PATH, BODY))
@@ -271,52 +274,20 @@ async def test_disconnect_cancels_remote_generation(remote, client):
     await wait_until(remote.engine.cancelled.is_set)
 
 
-async def test_paused_gateway_loses_its_open_request_and_gets_no_more(
-    monkeypatch, registry, packed_model, gateway, client
-):
-    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
-    monkeypatch.setattr(gateway.api._forwarder._reporter, "is_connected", lambda _: True)  # Until a timeout.
-    with socket.create_server(("127.0.0.1", 0)) as paused:  # It never accepts, so connections wait in its backlog.
-        await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{paused.getsockname()[1]}")
-        gateway.engine.has_chain = False
-        with pytest.raises(ApiError, match="lost the gateway"):
-            await client.post_json(PATH, BODY)
-        with pytest.raises(ApiError, match="does not answer at its api_url"):
-            await client.post_json(PATH, BODY)
-
-
-@run_in_virtual_time
-async def test_target_that_recovers_long_after_its_last_request_is_healthy():
-    health = TargetHealth(None, "")
-    health._probe_target = mock.AsyncMock(return_value=False)
-    health.check_health()
-    await asyncio.sleep(60)
-    health._probe_target.return_value = True
-    await asyncio.sleep(1)
-    assert health.check_health()
-    health.close()
-
-
 @pytest.mark.parametrize("is_streamed", [False, True])
-async def test_stopping_forwarder_ends_its_requests_with_an_error(
+async def test_stopping_front_end_ends_its_requests_with_an_error(
     monkeypatch, registry, packed_model, remote, is_streamed
 ):
     monkeypatch.setattr("shardex.gateway.frontend.server.DRAIN_TIMEOUT_S", 0)
     remote.engine.scripts = [[400, BLOCK]]
-    body, headers = {**BODY, "stream": is_streamed}, {"Authorization": f"Bearer {API_KEYS['alice']}"}
-
-    async def read_response(url):
-        async with aiohttp.request("POST", url + PATH, json=body, headers=headers) as response:
-            return await response.read()
-
-    async with start_gateway(registry, packed_model) as forwarder:
-        forwarder.engine.has_chain = False
-        response = asyncio.create_task(read_response(forwarder.url))
+    async with start_gateway(registry, packed_model) as frontend:
+        frontend.engine.has_chain = False
+        response = asyncio.create_task(read_response(frontend.url, {**BODY, "stream": is_streamed}))
         await wait_until(lambda: remote.engine.requests)
     assert b"the gateway is stopping" in await response
 
 
-async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway, remote, client):
+async def test_each_scheduler_is_tried_once(registry, packed_model, gateway, remote, client):
     await register_scheduler(gateway, packed_model.manifest)
     gateway.engine.scripts = [[UnavailableError("no chain here")]]
     remote.engine.has_chain = False
@@ -327,7 +298,7 @@ async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway
     assert (len(gateway.engine.requests), len(remote.engine.requests)) == (1, 1)
 
 
-async def test_https_serves_and_forwards(registry, packed_model, certificate_file):
+async def test_https_serves_a_remote_model(registry, packed_model, certificate_file):
     async with (
         start_gateway(registry, packed_model, api_certificate_file=certificate_file) as local,
         start_gateway(registry, packed_model, api_certificate_file=certificate_file) as remote,
@@ -349,7 +320,7 @@ async def test_https_serves_and_forwards(registry, packed_model, certificate_fil
                 await untrusting_client.get_json("/healthz")
 
 
-async def test_gateway_without_a_certificate_forwards_to_one_with_the_co_ops(
+async def test_gateway_without_a_certificate_uses_one_with_the_co_ops(
     registry, packed_model, gateway, client, tmp_path
 ):
     (path := tmp_path / "issued.pem").write_text(API_AUTHORITY.issue_certificate(["127.0.0.1"]))
@@ -379,9 +350,7 @@ async def test_missing_certificate_is_named(registry, packed_model, tmp_path):
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])
-async def test_request_is_forwarded_after_its_scheduler_loses_the_chain(
-    registry, packed_model, gateway, remote, is_streamed
-):
+async def test_request_moves_after_its_scheduler_loses_the_chain(registry, packed_model, gateway, remote, is_streamed):
     gateway.engine.has_chain = True
     await register_partition(registry, packed_model.manifest, gateway.node.node_id)
     remote.engine.create_request_id = lambda: "remote-request"

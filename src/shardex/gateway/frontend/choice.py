@@ -1,0 +1,24 @@
+"""What the front end knows of one generation."""
+
+import dataclasses
+
+from shardex.manifest.schema import VerifiedManifest
+from shardex.model.job import Sampling
+from shardex.model.selection import SelectedToken, SelectorOptions
+from shardex.model.text.grammar import Constraint
+
+
+@dataclasses.dataclass(slots=True)
+class Choice:
+    """It is validated: the token IDs are in the vocabulary, and the prompt and `max_tokens` fit the context."""
+
+    account_id: str
+    manifest: VerifiedManifest
+    prompt_token_ids: list[int]
+    max_tokens: int
+    sampling: Sampling
+    is_fully_verified: bool = False
+    selector_options: SelectorOptions | None = None
+    constraint: Constraint | None = None
+    request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
+    selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.

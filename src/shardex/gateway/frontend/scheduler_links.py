@@ -1,0 +1,246 @@
+"""A front end's links to the schedulers of all gateways, including its own.
+
+- A stream ends with its connection. Its close is repeated on the next one until a heartbeat's reply confirms it.
+- A scheduler that is silent for MAX_SILENT_HEARTBEAT_COUNT heartbeats loses its connection, so the tokens that it sends
+  after a pause reach no client.
+- Tokens are written only under a lease that each reply renews, because a scheduler that no longer hears this front end
+  stops charging for them.
+"""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import math
+import secrets
+from collections.abc import Callable
+from typing import cast
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
+from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.frontend.token_stream import TokenStream
+from shardex.gateway.streams import messages
+from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
+from shardex.gateway.streams.messages import Channel
+from shardex.ledger.records import RequestRecord
+from shardex.node.runtime import Node
+from shardex.tasks import run_periodically, start_task
+from shardex.transport.connection import Connection
+from shardex.transport.messages import Message
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+from shardex.trust.state import TrustState
+
+MAX_SILENT_HEARTBEAT_COUNT = 7  # Counted and not timed, so that a pause of this process ends nothing.
+SUSPECT_HEARTBEAT_COUNT = 4  # From then on, the scheduler gets no new stream.
+IDLE_HEARTBEAT_FACTOR = 10  # An idle link skips all but one of this many heartbeats.
+MIN_ACKNOWLEDGEMENT_DELAY_S = 0.02
+TICKS_PER_ACKNOWLEDGEMENT = 4
+MAX_UNCONFIRMED_CLOSE_COUNT = 50_000  # The oldest are dropped.
+CLOSE_TIMEOUT_S = 1.0
+_POLL_INTERVAL_S = 0.02
+
+
+class SchedulerLink:
+    def __init__(self, trust: TrustState, is_local: bool, get_tick_s: Callable[[], float]) -> None:
+        self.is_local = is_local
+        self.streams: dict[int, TokenStream] = {}  # By stream ID.
+        self.opened_count = 0
+        # With the sequence number of the last heartbeat before each.
+        self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
+        self._trust = trust
+        self._get_tick_s = get_tick_s
+        self._channel: Channel | None = None
+        self._stream_ids = itertools.count(secrets.randbits(31) << 32)
+        self._sequence = self._silent_count = self._idle_count = 0
+        self._heartbeat_time_s: float | None = None  # When the unanswered heartbeat was sent.
+        self._lease_expiry_s = math.inf if is_local else -math.inf
+        self._is_accepting = True
+        self._unacknowledged: dict[int, ChoiceSink] = {}  # By stream ID.
+        self._acknowledgement_timer: asyncio.TimerHandle | None = None
+        self._stop_error: UnavailableError | None = None
+
+    def is_reachable(self) -> bool:
+        is_connected = self._channel is not None and not self._channel.is_closed
+        return is_connected and self._is_accepting and self._silent_count < SUSPECT_HEARTBEAT_COUNT
+
+    def require_reachable(self) -> None:
+        if self._stop_error:
+            raise self._stop_error
+        if not self.is_reachable():
+            raise UnavailableError("the gateway that serves the model does not answer at its listen_port")
+
+    def is_paused(self) -> bool:
+        return get_monotonic_s() >= self._lease_expiry_s
+
+    async def generate(
+        self, choice: Choice, sink: ChoiceSink, sizes: list[tuple[int, int]], on_request_id: Callable[[str, bool], None]
+    ) -> RequestRecord:
+        self.require_reachable()
+        stream_id = next(self._stream_ids)
+        self.streams[stream_id] = stream = TokenStream(stream_id, choice, sink, self, self._trust, on_request_id)
+        self.opened_count += 1
+
+        def acknowledge_tokens() -> None:
+            self._unacknowledged[stream_id] = sink
+            if not self._acknowledgement_timer:
+                delay_s = max(MIN_ACKNOWLEDGEMENT_DELAY_S, TICKS_PER_ACKNOWLEDGEMENT * self._get_tick_s())
+                self._acknowledgement_timer = asyncio.get_running_loop().call_later(delay_s, self._send_counts)
+
+        sink.on_written = acknowledge_tokens
+        try:
+            return await stream.run(sizes)
+        finally:
+            sink.on_written = None
+            del self.streams[stream_id]
+
+    def send(self, message: Message) -> None:
+        if self._channel:
+            self._channel.send(message)
+
+    def send_close(self, message: messages.CloseStream) -> None:
+        self._unacknowledged.pop(message.stream_id, None)
+        self.send(message)
+        if not self.is_local:
+            self.unconfirmed_closes.append((self._sequence, message))
+
+    def handle_connect(self, channel: Channel) -> None:
+        if self._channel:
+            self.handle_disconnect(self._channel)
+        self._channel, self._is_accepting = channel, True
+        for _, message in self.unconfirmed_closes:
+            channel.send(message)
+
+    def handle_disconnect(self, channel: Channel) -> None:
+        if channel is self._channel:
+            self._channel, self._heartbeat_time_s, self._silent_count = None, None, 0
+            self._fail_streams(UnavailableError("lost the gateway that serves the model"))
+
+    def handle_message(self, channel: Channel, message: messages.SchedulerMessage) -> None:
+        if channel is not self._channel:
+            return
+        self._silent_count = 0
+        if isinstance(message, messages.Tokens):
+            for stream_id, token_ids in zip(message.stream_ids, message.token_id_lists, strict=True):
+                if stream := self.streams.get(stream_id):
+                    stream.add_tokens(token_ids)
+        elif isinstance(message, messages.HeartbeatReply):
+            self._handle_reply(message)
+        elif stream := self.streams.get(message.stream_id):
+            if isinstance(message, messages.StreamStarted):
+                self._renew_lease(stream.opened_at_s)
+            stream.handle_message(message)
+
+    def check_liveness(self) -> None:
+        """Call this every HEARTBEAT_INTERVAL_S."""
+        self._idle_count += 1
+        is_in_use = self.streams or self.unconfirmed_closes or not self._is_accepting
+        if self._heartbeat_time_s is not None:
+            self._silent_count += 1
+            if self._channel and self._silent_count >= MAX_SILENT_HEARTBEAT_COUNT:
+                self._channel.close("the scheduler has answered no heartbeat")
+        elif is_in_use or self._idle_count >= IDLE_HEARTBEAT_FACTOR:
+            self.send_heartbeat()
+
+    def send_heartbeat(self) -> None:
+        if self._channel and self._heartbeat_time_s is None:
+            self._sequence += 1
+            self._heartbeat_time_s, self._idle_count = get_monotonic_s(), 0
+            self._channel.send(messages.FrontendHeartbeat(self._sequence))
+
+    def abort_streams(self, error: UnavailableError) -> None:
+        self._stop_error = error
+        self._fail_streams(error)
+
+    def _fail_streams(self, error: UnavailableError) -> None:
+        for stream in list(self.streams.values()):
+            stream.fail(UnavailableError(str(error)))
+
+    def _handle_reply(self, reply: messages.HeartbeatReply) -> None:
+        if reply.sequence != self._sequence or self._heartbeat_time_s is None:
+            return
+        self._renew_lease(self._heartbeat_time_s)
+        self._heartbeat_time_s, self._is_accepting = None, reply.is_accepting
+        while self.unconfirmed_closes and self.unconfirmed_closes[0][0] < reply.sequence:
+            self.unconfirmed_closes.popleft()
+
+    def _renew_lease(self, sent_at_s: float) -> None:
+        self._lease_expiry_s = max(self._lease_expiry_s, sent_at_s + messages.RELEASE_LEASE_S)
+
+    def _send_counts(self) -> None:
+        stream_ids, sinks = list(self._unacknowledged), self._unacknowledged.values()
+        self._unacknowledged, self._acknowledgement_timer = {}, None
+        if stream_ids:
+            written_counts, sent_counts = [each.written_count for each in sinks], [each.sent_count for each in sinks]
+            released_counts = [each.released_count for each in sinks]
+            self.send(messages.AcknowledgeTokens(stream_ids, written_counts, sent_counts, released_counts))
+
+
+class SchedulerLinks:
+    def __init__(self, node: Node, scheduler: LocalScheduler) -> None:
+        self._node = node
+        self._links: dict[str, SchedulerLink] = {}  # By gateway ID, without this one's.
+        self._stop_error: UnavailableError | None = None
+        self._local = local = SchedulerLink(node.trust, True, self._get_tick_s)
+        local.handle_connect(connect_in_memory(node.node_id, local.handle_message, scheduler.handle_message))
+        self._tick_s = 0.0
+        self._pool = ConnectionPool(node.endpoint, Role.GATEWAY, self._add_connection)
+        self._heartbeats = start_task(run_periodically(self._check_links, messages.HEARTBEAT_INTERVAL_S))
+        for message_type in messages.SCHEDULER_MESSAGE_TYPES:
+            node.endpoint.on_message(message_type, self._handle_message, Role.GATEWAY)
+        node.registry.services.add_listener(lambda *_: self._update_addresses())
+        self._update_addresses()
+
+    @property
+    def remote_stream_count(self) -> int:
+        """The streams that were ever opened at other gateways."""
+        return sum(link.opened_count for link in self._links.values())
+
+    def get_link(self, gateway_id: str) -> SchedulerLink:
+        if gateway_id == self._node.node_id:
+            return self._local
+        if gateway_id not in self._links:
+            self._links[gateway_id] = SchedulerLink(self._node.trust, False, self._get_tick_s)
+        return self._links[gateway_id]
+
+    def require_running(self) -> None:
+        if self._stop_error:
+            raise self._stop_error
+
+    def abort_remote_streams(self, error: UnavailableError) -> None:
+        self._stop_error = error
+        for link in self._links.values():
+            link.abort_streams(error)
+
+    async def close(self) -> None:
+        self._heartbeats.cancel()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CLOSE_TIMEOUT_S):
+                while links := [link for link in self._links.values() if link.unconfirmed_closes]:
+                    for link in links:
+                        link.send_heartbeat()
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+        self._pool.close()
+
+    def _get_tick_s(self) -> float:
+        return self._tick_s
+
+    def _update_addresses(self) -> None:
+        if not self._heartbeats.cancelling():
+            addresses = (each.address for each in self._node.registry.list_services(Role.GATEWAY))
+            self._pool.set_addresses(each for each in addresses if each.node_id != self._node.node_id)
+
+    def _add_connection(self, connection: Connection) -> None:
+        link = self.get_link(connection.peer_id)
+        link.handle_connect(connection)
+        connection.on_close(link.handle_disconnect)
+
+    def _handle_message(self, connection: Connection, message: Message) -> None:
+        self.get_link(connection.peer_id).handle_message(connection, cast(messages.SchedulerMessage, message))
+
+    async def _check_links(self) -> None:
+        self._tick_s = messages.compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
+        for link in self._links.values():
+            link.check_liveness()

@@ -1,0 +1,217 @@
+"""The front end's end of a token stream. It closes the stream exactly once, and writes no token afterwards."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any, Protocol
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import ConvictedOutputError, UnavailableError
+from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.request import STALLED_COMMIT_DURATION_S, OversizedRequestError
+from shardex.gateway.streams import messages
+from shardex.gateway.streams.messages import FailureKind
+from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, Event, FrontendState, StateMachine
+from shardex.ledger.records import RequestRecord
+from shardex.trust.state import TrustState
+
+
+class Link(Protocol):
+    def send(self, message: messages.StreamMessage) -> None: ...
+
+    def send_close(self, message: messages.CloseStream) -> None: ...
+
+
+class TokenStream:
+    def __init__(
+        self,
+        stream_id: int,
+        choice: Choice,
+        sink: ChoiceSink,
+        link: Link,
+        trust: TrustState,
+        on_request_id: Callable[[str, bool], None],
+    ) -> None:
+        """`on_request_id` also gets whether the stream has started."""
+        self.stream_id = stream_id
+        self.sink = sink
+        self.opened_at_s = get_monotonic_s()
+        self._machine = StateMachine(FRONTEND_TRANSITIONS, FrontendState.OPENING)
+        self._choice = choice
+        self._link = link
+        self._trust = trust
+        self._on_request_id = on_request_id
+        self._result: asyncio.Future[RequestRecord | Exception] | None = asyncio.get_running_loop().create_future()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._ending: asyncio.Task[None] | None = None
+        self._ready_at_s = self.opened_at_s
+        self._discard_count = 0
+        self._is_validated = False
+
+    async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
+        """Return once the record is durable. The caller must then resolve `is_sent` of a buffered sink."""
+        choice, sink = self._choice, self.sink
+        vocabulary_size = choice.manifest.content.architecture.vocabulary_size
+        result: RequestRecord | Exception | None
+        self._link.send(
+            messages.OpenStream(
+                self.stream_id,
+                choice.account_id,
+                choice.manifest.manifest_id,
+                choice.prompt_token_ids,
+                choice.max_tokens,
+                choice.sampling,
+                choice.is_fully_verified,
+                sink.is_buffered,
+                sink.output.may_withhold_tokens,
+                [each for each in sink.output.stop_token_ids if each in range(vocabulary_size)],
+                choice.selector_options,
+                sizes,
+            )
+        )
+        try:
+            assert self._result
+            if isinstance(result := await self._result, Exception):
+                raise result
+            record = result
+            assert self._ending, "a successful result follows the end of its output"
+            await self._ending
+            if sink.is_buffered:
+                self._require_unconvicted_members(record)
+        except BaseException:
+            self._close(False)
+            raise
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            self._result = result = None  # An error's traceback refers to this frame.
+        if sink.is_buffered:
+            sink.is_sent.add_done_callback(lambda is_sent: self._close(is_sent.result()))
+        return record
+
+    def fail(self, error: Exception) -> None:
+        """End the stream without the scheduler's result."""
+        if not self._machine.accepts_event(Event.RESULT):
+            return
+        self._close(False, error)
+        self._machine.apply_event(Event.RESULT)
+        self.sink.report_failure(None)
+        self._set_result(error)
+
+    def add_tokens(self, token_ids: list[int]) -> None:
+        sink = self.sink
+        if sink.is_stopped or not self._machine.accepts_event(Event.OUTPUT):
+            return
+        try:
+            self._trust.require(self._choice.manifest)
+            sink.add_tokens(token_ids)
+        except Exception as error:  # The caller also handles the tokens of other streams.
+            self.fail(error)
+        if sink.is_stopped and token_ids[-1] not in sink.output.stop_token_ids:
+            self._link.send(messages.StopStream(self.stream_id, self._discard_count))
+
+    def handle_message(self, message: messages.StreamMessage) -> None:
+        machine, sink = self._machine, self.sink
+        match message:
+            case messages.StreamResult() if machine.apply_event(Event.RESULT):
+                self._handle_result(message)
+            case messages.StreamStarted() if machine.apply_event(Event.START):
+                self._on_request_id(message.request_id, True)
+            case messages.EndOutput() if machine.apply_event(Event.END):
+                self._ending = self._start_task(self._end_output(message.is_complete))
+            case messages.AbortStream() if machine.apply_event(Event.ABORT):
+                sink.abort(message.failure.create_error())
+            case _ if not machine.accepts_event(Event.OUTPUT):
+                pass
+            case messages.SelectedTokens():
+                self._choice.selected_tokens.update(message.tokens)
+            case messages.WithholdCalls():
+                sink.withhold_calls()
+            case messages.DiscardTokens():
+                self._discard_tokens(message.kept_count)
+            case messages.QueryProgress():
+                self._start_task(self._report_progress(message.is_complete))
+        if isinstance(message, messages.QueryMask) and machine.accepts_event(Event.CLOSE):
+            self._start_task(self._report_mask(message))  # The first one may precede the start.
+
+    def _discard_tokens(self, kept_count: int) -> None:
+        self._discard_count, self._is_validated = self._discard_count + 1, False
+        self.sink.discard_tokens(kept_count)
+        if self.sink.is_stopped:
+            self._link.send(messages.StopStream(self.stream_id, self._discard_count))
+
+    def _handle_result(self, result: messages.StreamResult) -> None:
+        self._on_request_id(result.request_id, False)
+        if result.failure is None:
+            assert result.record
+            self._set_result(result.record)
+            return
+        error: Exception = result.failure.create_error()
+        if result.failure_kind is FailureKind.OVERSIZED:
+            error = OversizedRequestError(str(error))
+        elif isinstance(error, UnavailableError):
+            error.is_during_takeover = result.failure_kind is FailureKind.TEMPORARY
+        elif result.failure_kind is FailureKind.INTERNAL:
+            error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
+        self._close(False, error)
+        self.sink.report_failure(result.record)
+        self._set_result(error)
+
+    async def _report_progress(self, is_complete: bool) -> None:
+        if is_complete:
+            await self._validate_output()
+        sink = self.sink
+        self._link.send(messages.StreamProgress(self.stream_id, sink.released_count, sink.can_discard_tokens()))
+
+    async def _report_mask(self, query: messages.QueryMask) -> None:
+        assert self._choice.constraint
+        mask = await self._choice.constraint.compute_mask(query.output_ids)
+        self._link.send(messages.TokenMask(self.stream_id, query.query_id, mask))
+
+    async def _validate_output(self) -> None:
+        if not self._is_validated:
+            await self.sink.output.end_output()
+            self._is_validated = True
+
+    async def _end_output(self, is_complete: bool) -> None:
+        sink = self.sink
+        if is_complete:
+            await self._validate_output()
+            if sink.is_withholding_output:
+                self._trust.require(self._choice.manifest)
+            sink.release_output()
+        if sink.is_ready:
+            await sink.is_ready.wait()
+        if sink.is_buffered:
+            self._ready_at_s = get_monotonic_s()
+            self._link.send(messages.OutputReady(self.stream_id, sink.accepted_count))
+        else:
+            self._close(True)
+
+    def _require_unconvicted_members(self, record: RequestRecord) -> None:
+        """The scheduler has made this test too, but its result may have been late. A replay confirms any member."""
+        if get_monotonic_s() < self._ready_at_s + STALLED_COMMIT_DURATION_S or self._choice.is_fully_verified:
+            return
+        if any(job.credit and self._trust.is_convicted(job.signed_receipt.receipt.member_id) for job in record.jobs):
+            raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and isinstance(error := task.exception(), Exception):
+            self.fail(error)
+
+    def _set_result(self, result: RequestRecord | Exception) -> None:
+        if self._result and not self._result.done():
+            self._result.set_result(result)
+
+    def _close(self, is_delivered: bool, error: Exception | None = None) -> None:
+        if not self._machine.apply_event(Event.CLOSE):
+            return
+        if not is_delivered:
+            self.sink.abort(error or UnavailableError("the stream was cancelled"))
+        self._link.send_close(messages.CloseStream(self.stream_id, self.sink.sent_count, is_delivered))

@@ -1,0 +1,1 @@
+"""Serves the token streams of all front ends."""

@@ -1,0 +1,268 @@
+"""Runs the streams that front ends open, and sends each front end its tokens together.
+
+A lost connection cancels its generations at once. Their last records wait for the closes, which the front end sends on
+its next connection. A front end that is silent for MAX_SILENT_SWEEP_COUNT sweeps is given up.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+from typing import cast
+
+from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.gateway.request import GenerationRequest, OversizedRequestError
+from shardex.gateway.scheduler.admission.slots import NoSlotError
+from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.scheduler.serving.fair_share import FairShare
+from shardex.gateway.scheduler.serving.sink import MessageSink
+from shardex.gateway.scheduler.serving.status import SchedulerStatus
+from shardex.gateway.selector import TokenSelector
+from shardex.gateway.streams import messages
+from shardex.gateway.streams.messages import Channel, FailureKind
+from shardex.gateway.streams.states import SchedulerState
+from shardex.ledger.records import RequestRecord
+from shardex.manifest.schema import VerifiedManifest
+from shardex.node.runtime import Node
+from shardex.tasks import run_periodically, start_task
+from shardex.transport.connection import Connection
+from shardex.transport.messages import Message
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+SWEEP_INTERVAL_S = 1.0
+MAX_SILENT_SWEEP_COUNT = 20  # Counted and not timed, so that a pause of this process expires nothing.
+CLOSE_TIMEOUT_S = messages.RELEASE_LEASE_S + 0.5  # After it, a front end that has missed the abort writes no token.
+_POLL_INTERVAL_S = 0.02
+
+
+class _Frontend:
+    """The streams of one connection."""
+
+    def __init__(self, channel: Channel, server: "StreamServer") -> None:
+        self.channel = channel
+        self.sinks: dict[int, MessageSink] = {}  # By stream ID.
+        self.silent_sweep_count = 0
+        self._server = server
+        self._pending_tokens: dict[int, list[int]] = {}  # By stream ID.
+        self._flush_handle: asyncio.Handle | None = None
+
+    def add_token(self, stream_id: int, token_id: int, is_urgent: bool) -> None:
+        if is_urgent:
+            self.channel.send(messages.Tokens([stream_id], [[token_id]]))
+        elif token_ids := self._pending_tokens.get(stream_id):
+            token_ids.append(token_id)
+        else:
+            self._pending_tokens[stream_id] = [token_id]
+            if not self._flush_handle:
+                loop, tick_s = asyncio.get_running_loop(), messages.compute_tick_s(self._server.open_count)
+                self._flush_handle = loop.call_later(tick_s, self._flush) if tick_s else loop.call_soon(self._flush)
+
+    def send(self, message: messages.StreamMessage) -> bool:
+        if token_ids := self._pending_tokens.pop(message.stream_id, None):
+            self.channel.send(messages.Tokens([message.stream_id], [token_ids]))
+        self.channel.send(message)
+        return not self.channel.is_closed
+
+    def _flush(self) -> None:
+        pending, self._pending_tokens, self._flush_handle = self._pending_tokens, {}, None
+        if pending:
+            self.channel.send(messages.Tokens(list(pending), list(pending.values())))
+
+
+class StreamServer(SchedulerStatus):
+    """The `LocalScheduler` of a gateway."""
+
+    def __init__(self, node: Node, engine: Engine) -> None:
+        super().__init__(node, engine)
+        self.open_count = 0
+        self._frontends: dict[Channel, _Frontend] = {}
+        self._fair_share = FairShare()
+        self._is_refusing_remote_streams = False
+        self._sweeper = start_task(run_periodically(self._sweep_frontends, SWEEP_INTERVAL_S))
+        for message_type in messages.FRONTEND_MESSAGE_TYPES:
+            node.endpoint.on_message(message_type, self._handle_remote_message, Role.GATEWAY)
+
+    def handle_message(self, channel: Channel, message: messages.FrontendMessage) -> None:
+        if (frontend := self._frontends.get(channel)) is None:
+            frontend = self._frontends[channel] = _Frontend(channel, self)
+        frontend.silent_sweep_count = 0
+        if isinstance(message, messages.AcknowledgeTokens):
+            columns = message.stream_ids, message.written_counts, message.sent_counts, message.released_counts
+            for stream_id, written_count, sent_count, released_count in zip(*columns, strict=True):
+                if sink := frontend.sinks.get(stream_id):
+                    sink.acknowledge_tokens(written_count, sent_count, released_count)
+        elif isinstance(message, messages.FrontendHeartbeat):
+            is_accepting = self._node.trust.has_lease and not self._is_refusing_remote_streams
+            channel.send(messages.HeartbeatReply(message.sequence, is_accepting))
+        elif isinstance(message, messages.OpenStream):
+            self._open_stream(frontend, message)
+        elif owner := self._find_owner(frontend, message):
+            sink = owner.sinks[message.stream_id]
+            sink.handle_message(message)
+            self._remove_if_done(owner, sink)
+
+    def handle_disconnect(self, channel: Channel) -> None:
+        if frontend := self._frontends.get(channel):
+            for sink in frontend.sinks.values():
+                sink.handle_disconnect()
+
+    def require_capacity(self, manifest_id: str, account_id: str) -> None:
+        try:
+            self._require_capacity(manifest_id, account_id)
+        except OverloadedError:
+            self._engine.demand.add_refusal(manifest_id)
+            raise
+
+    def _require_capacity(self, manifest_id: str, account_id: str) -> None:
+        if self.get_recovery_s():  # The engine then waits for capacity.
+            return
+        try:
+            self._engine.admission.require_capacity(manifest_id, account_id)
+        except OverloadedError:
+            self._fair_share.acquire(manifest_id, account_id)
+            self._fair_share.release(manifest_id, account_id, self._is_within_share(manifest_id, account_id))
+            raise
+
+    def refuse_remote_streams(self) -> None:
+        self._is_refusing_remote_streams = True
+
+    def abort_requests(self, error: UnavailableError) -> None:
+        self._engine.abort_requests(error)
+
+    async def close(self) -> None:
+        self._sweeper.cancel()
+        self.refuse_remote_streams()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CLOSE_TIMEOUT_S):
+                while self.open_count:
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+        for frontend in list(self._frontends.values()):
+            self._expire_streams(frontend, "the gateway is stopping")
+
+    def _handle_remote_message(self, connection: Connection, message: Message) -> None:
+        if connection not in self._frontends:
+            connection.on_close(self.handle_disconnect)
+        self.handle_message(connection, cast(messages.FrontendMessage, message))
+
+    def _find_owner(self, frontend: _Frontend, message: messages.StreamMessage) -> _Frontend | None:
+        """A repeated close may name a stream of an earlier connection."""
+        if message.stream_id in frontend.sinks:
+            return frontend
+        peer_id = frontend.channel.peer_id
+        owners = (each for each in self._frontends.values() if message.stream_id in each.sinks)
+        return next((each for each in owners if each.channel.peer_id == peer_id), None)
+
+    def _open_stream(self, frontend: _Frontend, opening: messages.OpenStream) -> None:
+        frontend.sinks[opening.stream_id] = sink = MessageSink(opening, self.create_request_id(), frontend)
+        self.open_count += 1
+        peer_id = frontend.channel.peer_id
+        if self._node.trust.is_service_revoked(peer_id):
+            error, kind = UnavailableError(f"the gateway node_id={peer_id} is revoked"), FailureKind.ORDINARY
+        elif self._is_refusing_remote_streams and peer_id != self._node.node_id:
+            error, kind = UnavailableError("the gateway is stopping"), FailureKind.TEMPORARY
+        elif manifest := self._node.registry.get_manifest(opening.manifest_id):
+            self._start_generation(frontend, sink, opening, manifest)
+            return
+        else:
+            error, kind = UnavailableError(f"manifest_id={opening.manifest_id} is not known yet"), FailureKind.TEMPORARY
+        sink.report_result(error, kind)
+        self._remove_if_done(frontend, sink)
+
+    def _start_generation(
+        self, frontend: _Frontend, sink: MessageSink, opening: messages.OpenStream, manifest: VerifiedManifest
+    ) -> None:
+        selector = None
+        if options := opening.selector:
+            selector = TokenSelector(opening.prompt_token_ids, opening.sampling, options, sink.compute_mask)
+            sink.selected_tokens = None if options.top_count is None else selector.tokens
+        request = GenerationRequest(
+            sink.request_id,
+            opening.account_id,
+            manifest,
+            opening.prompt_token_ids,
+            opening.max_tokens,
+            opening.sampling,
+            opening.is_fully_verified,
+            selector,
+            sink.report_start,
+        )
+        task = asyncio.create_task(self._generate(request, opening.sizes, sink))
+        was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.
+        task.add_done_callback(functools.partial(self._report_result, frontend, sink, request, was_moving))
+        sink.cancel_generation = task.cancel
+
+    async def _generate(
+        self, request: GenerationRequest, sizes: list[tuple[int, int]], sink: MessageSink
+    ) -> RequestRecord | ShardexError:
+        key = request.manifest.manifest_id, request.account_id
+
+        def release_share(is_refused: bool = False) -> None:
+            if sink.on_end:
+                sink.on_end = None
+                self._fair_share.release(*key, is_refused)
+
+        try:
+            for size in sizes:
+                self._engine.require_member_capacity(request.manifest, *size)
+            self._require_capacity(*key)
+            self._fair_share.acquire(*key)
+            sink.on_end = release_share
+            return await self._engine.generate(request, sink)
+        except ShardexError as error:
+            is_overloaded = isinstance(error, OverloadedError) and not isinstance(error, NoSlotError)
+            release_share(is_overloaded and self._is_within_share(*key))
+            return error.with_traceback(None)
+        finally:
+            release_share()
+
+    def _report_result(
+        self,
+        frontend: _Frontend,
+        sink: MessageSink,
+        request: GenerationRequest,
+        was_moving: bool,
+        task: asyncio.Task[RequestRecord | ShardexError],
+    ) -> None:
+        result: RequestRecord | ShardexError
+        if task.cancelled():
+            result, kind = UnavailableError("the stream was cancelled"), FailureKind.ORDINARY
+        elif error := task.exception():
+            logger.error("request_id=%s failed", request.request_id, exc_info=error)
+            result, kind = ShardexError("internal error"), FailureKind.INTERNAL
+        elif isinstance(result := task.result(), OversizedRequestError):
+            kind = FailureKind.OVERSIZED
+        elif isinstance(result, UnavailableError) and (was_moving or self._engine.is_changing_owner(request.manifest)):
+            kind = FailureKind.TEMPORARY
+        else:
+            kind = FailureKind.ORDINARY
+            if isinstance(result, OverloadedError):
+                self._engine.demand.add_refusal(request.manifest.manifest_id)
+        sink.report_result(result, kind)
+        self._remove_if_done(frontend, sink)
+
+    def _is_within_share(self, manifest_id: str, account_id: str) -> bool:
+        """An account that its own few long prompts have overloaded gains nothing if others are held to their shares."""
+        return not self._engine.admission.limit.is_above_share(manifest_id, account_id)
+
+    def _remove_if_done(self, frontend: _Frontend, sink: MessageSink) -> None:
+        if sink.machine.state is SchedulerState.DONE:
+            del frontend.sinks[sink.stream_id]
+            self.open_count -= 1
+
+    async def _sweep_frontends(self) -> None:
+        for channel, frontend in list(self._frontends.items()):
+            frontend.silent_sweep_count += channel.peer_id != self._node.node_id
+            if frontend.silent_sweep_count >= MAX_SILENT_SWEEP_COUNT:
+                self._expire_streams(frontend, f"the front end was silent for {MAX_SILENT_SWEEP_COUNT} sweeps")
+            if channel.is_closed and not frontend.sinks:
+                del self._frontends[channel]
+
+    def _expire_streams(self, frontend: _Frontend, reason: str) -> None:
+        """Close the connection first, so that no later reply lets the front end write the tokens that it still has."""
+        if frontend.sinks and frontend.channel.peer_id != self._node.node_id:
+            frontend.channel.close(reason)
+        for sink in list(frontend.sinks.values()):
+            sink.expire()
+            self._remove_if_done(frontend, sink)

@@ -1,0 +1,182 @@
+"""The messages of a token stream, which is one choice of a request. See docs/protocol.md#token-streams.
+
+A front end dials the connection. Messages arrive in order, and those in flight are lost with their connection.
+"""
+
+import enum
+import typing
+from typing import Protocol
+
+from shardex.ledger.records import RequestRecord
+from shardex.model.job import Sampling
+from shardex.model.selection import SelectedToken, SelectorOptions
+from shardex.transport.messages import Failure, Message
+
+HEARTBEAT_INTERVAL_S = 0.5
+# A front end writes tokens only this long after it sent a message that the scheduler answered.
+RELEASE_LEASE_S = 2.0
+MAX_UNPACED_STREAM_COUNT = 16
+TICK_PER_STREAM_S = 0.0005
+MAX_TICK_S = 0.1
+
+
+def compute_tick_s(stream_count: int) -> float:
+    """Return how long tokens wait for others to the same peer. An idle gateway sends them at once."""
+    return min(MAX_TICK_S, TICK_PER_STREAM_S * max(0, stream_count - MAX_UNPACED_STREAM_COUNT))
+
+
+class Channel(Protocol):
+    """A `Connection`, or its equivalent within one process."""
+
+    @property
+    def peer_id(self) -> str: ...
+
+    @property
+    def is_closed(self) -> bool: ...
+
+    def send(self, message: Message) -> None: ...
+
+    def close(self, reason: str = ...) -> None: ...
+
+
+class StreamMessage(Message):
+    stream_id: int  # Unique at its front end, also across restarts.
+
+
+class OpenStream(StreamMessage):
+    """A validated request. The scheduler itself stops at `stop_token_ids`, which saves computing past them."""
+
+    account_id: str
+    manifest_id: str
+    prompt_token_ids: list[int]
+    max_tokens: int
+    sampling: Sampling
+    is_fully_verified: bool
+    is_buffered: bool
+    may_withhold_tokens: bool  # Those of a tool call.
+    stop_token_ids: list[int]
+    selector: SelectorOptions | None
+    sizes: list[tuple[int, int]]  # Prompt lengths and `max_tokens` that must fit. The first choice names those of all.
+
+
+class StopStream(StreamMessage):
+    """The text has reached a stop string. It is void if the scheduler has discarded tokens since."""
+
+    discard_count: int
+
+
+class StreamProgress(StreamMessage):
+    """Answers `QueryProgress`."""
+
+    released_count: int
+    can_discard_tokens: bool
+
+
+class TokenMask(StreamMessage):
+    """Answers `QueryMask`."""
+
+    query_id: int
+    mask: bytes
+
+
+class OutputReady(StreamMessage):
+    """A buffered output has `token_count` tokens, and would be sent as soon as it is charged."""
+
+    token_count: int
+
+
+class CloseStream(StreamMessage):
+    """The front end writes no further token. It repeats this on new connections, and only the first copy counts."""
+
+    sent_count: int
+    is_delivered: bool  # The whole output was written. Otherwise the generation is cancelled.
+
+
+class AcknowledgeTokens(Message):
+    """Cumulative counts, by stream. `written_counts` includes the empty events of withheld tokens."""
+
+    stream_ids: list[int]
+    written_counts: list[int]
+    sent_counts: list[int]
+    released_counts: list[int]
+
+
+class FrontendHeartbeat(Message):
+    sequence: int
+
+
+class StreamStarted(StreamMessage):
+    """The request is funded, and its members have reserved its jobs."""
+
+    request_id: str
+
+
+class Tokens(Message):
+    stream_ids: list[int]
+    token_id_lists: list[list[int]]
+
+
+class SelectedTokens(StreamMessage):
+    """Log probabilities by position. They precede their tokens, or the end of a buffered output."""
+
+    tokens: dict[int, SelectedToken]
+
+
+class WithholdCalls(StreamMessage):
+    """A convicted member has computed an unreleased token, so the following tokens must complete no tool call."""
+
+
+class DiscardTokens(StreamMessage):
+    kept_count: int
+
+
+class QueryProgress(StreamMessage):
+    is_complete: bool  # The front end first validates the tool calls.
+
+
+class QueryMask(StreamMessage):
+    query_id: int
+    output_ids: list[int]
+
+
+class EndOutput(StreamMessage):
+    """No token follows. The front end answers with `CloseStream`, or `OutputReady`, once nothing waits."""
+
+    is_complete: bool
+
+
+class AbortStream(StreamMessage):
+    """The tokens that wait for a slow client must be dropped."""
+
+    failure: Failure
+
+
+class FailureKind(enum.IntEnum):
+    ORDINARY = 0
+    TEMPORARY = 1  # The model's partitions are moving, or the scheduler is stopping.
+    OVERSIZED = 2
+    INTERNAL = 3
+
+
+class StreamResult(StreamMessage):
+    """The last message. `record` is durable; after a failure, it is that of the sent tokens, if it is known."""
+
+    request_id: str
+    record: RequestRecord | None
+    failure: Failure | None = None
+    failure_kind: FailureKind = FailureKind.ORDINARY
+
+
+class HeartbeatReply(Message):
+    sequence: int
+    is_accepting: bool
+
+
+FrontendMessage = (
+    OpenStream | StopStream | StreamProgress | TokenMask | OutputReady | CloseStream | AcknowledgeTokens
+) | FrontendHeartbeat
+SchedulerMessage = (
+    StreamStarted | Tokens | SelectedTokens | WithholdCalls | DiscardTokens | QueryProgress | QueryMask | EndOutput
+) | (AbortStream | StreamResult | HeartbeatReply)
+FRONTEND_MESSAGE_TYPES: tuple[type[Message], ...] = typing.get_args(FrontendMessage)
+SCHEDULER_MESSAGE_TYPES: tuple[type[Message], ...] = typing.get_args(SchedulerMessage)

@@ -1,0 +1,91 @@
+"""The life cycles of the two ends of a token stream, without I/O.
+
+The scheduler sends tokens and ends the output. The front end then closes the stream with the number of tokens that it
+wrote, and the scheduler records that number and sends the result. A buffered output is recorded first, so there the
+result precedes the close. Either end may give up at any time, so each table also has the other order.
+
+An event that a state does not list is late or repeated, and is ignored. So a stream is closed once, and no token is
+written after its close.
+"""
+
+import enum
+from collections.abc import Mapping
+from typing import Generic, TypeVar
+
+StateT = TypeVar("StateT", bound=enum.Enum)
+
+
+class Event(enum.IntEnum):
+    START = enum.auto()
+    OUTPUT = enum.auto()  # Tokens, or another message that changes or queries them.
+    END = enum.auto()
+    ABORT = enum.auto()
+    RESULT = enum.auto()
+    CLOSE = enum.auto()  # At the scheduler, also the timeout of a lost front end.
+
+
+class FrontendState(enum.IntEnum):
+    OPENING = enum.auto()
+    RECEIVING = enum.auto()
+    ENDING = enum.auto()  # The output waits for the client, or for other choices.
+    CLOSED = enum.auto()  # It waits for the result.
+    RECORDED = enum.auto()  # It has the result, and must still close.
+    DONE = enum.auto()
+
+
+class SchedulerState(enum.IntEnum):
+    GENERATING = enum.auto()
+    ENDING = enum.auto()
+    CLOSED = enum.auto()  # The sent tokens are known, and must still be recorded.
+    RECORDED = enum.auto()  # It waits for the close.
+    DONE = enum.auto()
+
+
+_F, _S = FrontendState, SchedulerState
+FRONTEND_TRANSITIONS: Mapping[FrontendState, Mapping[Event, FrontendState]] = {
+    _F.OPENING: {Event.START: _F.RECEIVING, Event.RESULT: _F.RECORDED, Event.CLOSE: _F.CLOSED},
+    _F.RECEIVING: {
+        Event.OUTPUT: _F.RECEIVING,
+        Event.ABORT: _F.RECEIVING,
+        Event.END: _F.ENDING,
+        Event.RESULT: _F.RECORDED,
+        Event.CLOSE: _F.CLOSED,
+    },
+    _F.ENDING: {Event.ABORT: _F.ENDING, Event.RESULT: _F.RECORDED, Event.CLOSE: _F.CLOSED},
+    _F.CLOSED: {Event.RESULT: _F.DONE},
+    _F.RECORDED: {Event.CLOSE: _F.DONE},
+    _F.DONE: {},
+}
+SCHEDULER_TRANSITIONS: Mapping[SchedulerState, Mapping[Event, SchedulerState]] = {
+    _S.GENERATING: {
+        Event.START: _S.GENERATING,
+        Event.OUTPUT: _S.GENERATING,
+        Event.ABORT: _S.GENERATING,
+        Event.END: _S.ENDING,
+        Event.RESULT: _S.RECORDED,
+        Event.CLOSE: _S.CLOSED,
+    },
+    _S.ENDING: {Event.ABORT: _S.ENDING, Event.RESULT: _S.RECORDED, Event.CLOSE: _S.CLOSED},
+    _S.CLOSED: {Event.RESULT: _S.DONE},
+    _S.RECORDED: {Event.CLOSE: _S.DONE},
+    _S.DONE: {},
+}
+
+
+class StateMachine(Generic[StateT]):
+    __slots__ = ("_events", "_transitions", "state")
+
+    def __init__(self, transitions: Mapping[StateT, Mapping[Event, StateT]], state: StateT) -> None:
+        self.state = state
+        self._transitions = transitions
+        self._events = transitions[state]
+
+    def accepts_event(self, event: Event) -> bool:
+        return event in self._events
+
+    def apply_event(self, event: Event) -> bool:
+        """Return False if `event` must be ignored."""
+        if (state := self._events.get(event)) is None:
+            return False
+        self.state, self._events = state, self._transitions[state]
+        return True
