@@ -261,7 +261,7 @@ class StreamServer(SchedulerStatus):
 
     def _expire_streams(self, frontend: _Frontend, reason: str) -> None:
         """Close the connection first, so that no later reply lets the front end write the tokens that it still has."""
-        if frontend.sinks and frontend.channel.peer_id != self._node.node_id:
+        if frontend.channel.peer_id != self._node.node_id:
             frontend.channel.close(reason)
         for sink in list(frontend.sinks.values()):
             sink.expire()

@@ -1,0 +1,300 @@
+"""Both ends of the token protocol in virtual time, with seeded late, lost and repeated messages, and slow clients."""
+
+import asyncio
+import collections
+import contextlib
+import dataclasses
+import random
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+import pytest
+
+from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.scheduler_links import SchedulerLink
+from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.frontend.token_stream import TokenStream
+from shardex.gateway.scheduler.serving.server import StreamServer
+from shardex.gateway.streams import messages
+from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, SCHEDULER_TRANSITIONS, Event
+from shardex.ledger.records import RequestRecord
+from shardex.model.job import Sampling
+from tests.virtual_time import run_in_virtual_time
+
+STREAM_COUNT = 60
+DURATION_S = 60
+MANIFEST = SimpleNamespace(manifest_id="model", content=SimpleNamespace(architecture=mock.Mock(vocabulary_size=10**4)))
+WRONG_TOKEN_ID = 9999  # The scheduler discards it, as it does a convicted member's token.
+REPEATABLE_TYPES = (messages.CloseStream, messages.AcknowledgeTokens, messages.HeartbeatReply, messages.StreamResult)
+DECODER = msgspec.msgpack.Decoder(messages.FrontendMessage | messages.SchedulerMessage)
+
+
+@dataclasses.dataclass
+class History:
+    """One stream. Its token IDs count up from 0."""
+
+    is_buffered: bool
+    max_tokens: int
+    stop_count: int  # The tokens up to a stop string.
+    delivered_ids: list[int] = dataclasses.field(default_factory=list)
+    is_successful: bool = False
+    charged_count: int = 0
+    delivered_count_at_charge: int = 0
+    is_sent: asyncio.Future | None = None
+
+
+class Output:
+    error = None
+    may_withhold_tokens = is_in_call = is_withholding = False
+    stop_token_ids = ()
+
+    def __init__(self, stop_count):
+        self.token_ids, self._stop_count = [], stop_count
+
+    def add_token(self, token_id):
+        self.token_ids.append(token_id)
+        return len(self.token_ids) < self._stop_count
+
+    def take_events(self):
+        return b"%d " % self.token_ids[-1]
+
+    async def end_output(self):
+        """Nothing is withheld."""
+
+    def report_failure(self, *_):
+        """The history has the charge."""
+
+
+class SlowStream:
+    """Like `EventStream`, with a client that takes `delay_s` for each write."""
+
+    def __init__(self, history, is_paused, delay_s):
+        self.is_flushed, self.queue = asyncio.Event(), collections.deque()
+        self.is_flushed.set()
+        self.task = asyncio.create_task(self._write_events(history, is_paused, delay_s))
+
+    def send_event(self, events, on_sent):
+        self.is_flushed.clear()
+        self.queue.append((events, on_sent))
+
+    def abort(self, _):
+        self.task.cancel()
+
+    async def _write_events(self, history, is_paused, delay_s):
+        while True:
+            await asyncio.sleep(delay_s)
+            if self.queue and not is_paused():
+                events, on_sent = self.queue.popleft()
+                history.delivered_ids += map(int, events.split())
+                on_sent()
+            if not self.queue:
+                self.is_flushed.set()
+
+
+class Endpoint:
+    """One end of a connection. It sends in order, and nothing arrives during an outage or after a close."""
+
+    def __init__(self, simulation, peer_id, owner):
+        self.simulation, self.peer_id, self.owner = simulation, peer_id, owner
+        self.is_closed, self.peer, self._queue = False, None, asyncio.Queue()
+        simulation.tasks.append(asyncio.create_task(self._deliver_messages()))
+
+    def send(self, message):
+        generator = self.simulation.generator
+        for _ in range(1 + (isinstance(message, REPEATABLE_TYPES) and generator.random() < 0.1)):
+            due_at_s = asyncio.get_running_loop().time() + generator.expovariate(50)
+            self._queue.put_nowait((due_at_s, msgspec.msgpack.encode(message)))
+
+    def close(self, reason=""):
+        if not self.is_closed:
+            self.is_closed, loop = True, asyncio.get_running_loop()
+            loop.call_soon(self.owner.handle_disconnect, self)
+            if self.simulation.generator.random() < 0.8:  # Otherwise the peer never learns of it.
+                loop.call_later(self.simulation.generator.expovariate(2), self.peer.close)
+
+    async def _deliver_messages(self):
+        while True:
+            due_at_s, content = await self._queue.get()
+            await asyncio.sleep(due_at_s - asyncio.get_running_loop().time())
+            await self.simulation.is_up.wait()
+            if not (self.is_closed or self.peer.is_closed):
+                self.peer.owner.handle_message(self.peer, DECODER.decode(content))
+
+
+class Simulation:
+    def __init__(self, seed, max_outage_s):
+        self.generator, self.histories, self.tasks, self.is_up = random.Random(seed), [], [], asyncio.Event()
+        self.is_up.set()
+        self._max_outage_s = max_outage_s
+        trust = mock.Mock(has_lease=True, is_service_revoked=lambda _: False, require=lambda _: None)
+        node = mock.Mock(node_id="scheduler", trust=trust, **{"registry.get_manifest": lambda _: MANIFEST})
+        engine = mock.Mock(generate=self._generate, create_request_id=lambda: "id", is_changing_owner=lambda _: False)
+        self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, False, lambda: 0.02)
+        self.server._fair_share = mock.Mock()
+
+    async def run(self):
+        self.tasks += map(asyncio.create_task, (self._maintain_link(), faults := self._inject_faults()))
+        await asyncio.gather(*(self._run_client(index) for index in range(STREAM_COUNT)))
+        next(each for each in self.tasks if each.get_coro() is faults).cancel()
+        self.is_up.set()
+        await asyncio.sleep(40)
+        assert (self.server.open_count, self.link.streams, len(self.link.unconfirmed_closes)) == (0, {}, 0)
+        assert len(self.server._frontends) <= 1
+        for task in (*self.tasks, self.server._sweeper):
+            assert not task.done() or task.cancelled(), task.exception()
+            task.cancel()
+
+    async def _maintain_link(self):
+        while True:
+            if self.link._channel is None and self.is_up.is_set():
+                near, far = Endpoint(self, "scheduler", self.link), Endpoint(self, "front end", self.server)
+                near.peer, far.peer = far, near
+                self.link.handle_connect(near)
+            self.link.check_liveness()
+            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+
+    async def _inject_faults(self):
+        while True:
+            await asyncio.sleep(self.generator.uniform(5, 15))
+            if self.link._channel and self.generator.random() < 0.4:
+                self.generator.choice([self.link._channel, self.link._channel.peer]).close()
+            else:
+                self.is_up.clear()
+                await asyncio.sleep(self.generator.uniform(0, self._max_outage_s))
+                self.is_up.set()
+
+    async def _run_client(self, index):
+        generator = self.generator
+        history = History(generator.random() < 0.3, generator.randint(1, 60), generator.randint(1, 120))
+        self.histories.append(history)
+        await asyncio.sleep(generator.uniform(0, DURATION_S))
+        delay_s = generator.choice([0.01, 0.2])
+        stream = None if history.is_buffered else SlowStream(history, self.link.is_paused, delay_s)
+        is_ready = stream and stream.is_flushed
+        sink = ChoiceSink(lambda: Output(history.stop_count), stream, is_ready, lambda: None, lambda: None)
+        choice = Choice("account", MANIFEST, [index], history.max_tokens, Sampling())
+        task = asyncio.create_task(self.link.generate(choice, sink, [], lambda *_: None))
+        if stream:
+            self.tasks.append(stream.task)
+            stream.task.add_done_callback(lambda _: task.cancel())
+        if generator.random() < 0.2:  # The client disconnects.
+            asyncio.get_running_loop().call_later(generator.uniform(0, 3), (stream.task if stream else task).cancel)
+        with contextlib.suppress(ShardexError, asyncio.CancelledError):
+            await task
+            history.is_successful = not history.is_buffered or generator.random() < 0.9
+            if history.is_buffered:
+                history.delivered_ids = sink.output.token_ids if history.is_successful else []
+                sink.is_sent.set_result(history.is_successful)
+        if stream:
+            asyncio.get_running_loop().call_later(5, stream.task.cancel)  # So a write after the close is seen.
+
+    async def _generate(self, request, sink):
+        """Use `sink` as `Engine` and `Generation` do."""
+        is_aborted = asyncio.Event()
+        self.tasks.append(task := asyncio.create_task(self._run_generation(request, sink, is_aborted)))
+        try:
+            result = await asyncio.shield(task)
+        except asyncio.CancelledError:
+            is_aborted.set()
+            sink.abort(UnavailableError("cancelled"))
+            raise
+        finally:
+            task.add_done_callback(lambda _: task.result() and self.tasks.remove(task))
+        if isinstance(result, ShardexError):
+            raise result
+        return result
+
+    async def _run_generation(self, request, sink, is_aborted):
+        generator, history, token_count = self.generator, self.histories[request.prompt_token_ids[0]], 0
+        if generator.random() < 0.05:
+            return OverloadedError("full")
+        request.on_started()
+        try:
+            if sink.is_buffered and generator.random() < 0.3:
+                sink.add_token(WRONG_TOKEN_ID)
+                await asyncio.sleep(generator.expovariate(20))
+                sink.discard_tokens()
+            while token_count < request.max_tokens:
+                await asyncio.sleep(generator.expovariate(20))
+                if is_aborted.is_set() or generator.random() < 0.002:
+                    raise UnavailableError("failed")
+                token_count += 1
+                if not sink.add_token(token_count - 1):
+                    break
+            await sink.end_output(lambda: False)
+            while sink.is_buffered and not sink.is_ready.is_set():
+                await asyncio.sleep(0.01)
+                if is_aborted.is_set():
+                    raise UnavailableError("aborted")
+            result = RequestRecord("id", "account", 0.0, [])
+        except ShardexError as error:
+            result = error
+        if token_count and (is_counted := sink.watch_sent_count()):
+            await asyncio.shield(is_counted)
+        if not sink.is_buffered:
+            history.charged_count, history.delivered_count_at_charge = sink.sent_count, len(history.delivered_ids)
+        elif isinstance(result, RequestRecord):
+            history.charged_count, history.is_sent = sink.output_count, sink.is_sent
+        await asyncio.sleep(generator.expovariate(10))  # The commit.
+        return result
+
+
+def check_history(history, is_link_restored):
+    delivered_count = len(history.delivered_ids)
+    assert history.delivered_ids == list(range(delivered_count))
+    if history.is_successful:
+        assert delivered_count == min(history.max_tokens, history.stop_count)
+    if history.is_buffered:
+        is_sent = history.is_sent.result() if history.is_sent else False
+        assert is_sent == history.is_successful or (is_sent is None and not is_link_restored)
+        assert not history.is_successful or history.charged_count == delivered_count
+    else:
+        assert history.charged_count <= delivered_count == history.delivered_count_at_charge
+        assert history.charged_count == delivered_count or not (is_link_restored or history.is_successful)
+
+
+async def simulate_streams(seed, max_outage_s):
+    errors = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+    await (simulation := Simulation(seed, max_outage_s)).run()
+    assert not errors
+    for history in simulation.histories:
+        check_history(history, max_outage_s < 10)
+    return simulation.histories
+
+
+@pytest.mark.parametrize("max_outage_s", [6, 40])
+@pytest.mark.parametrize("seed", range(12))
+@run_in_virtual_time
+async def test_requester_pays_for_what_it_was_sent(seed, max_outage_s):
+    histories = await simulate_streams(seed, max_outage_s)
+    assert any(each.is_successful for each in histories) and not all(each.is_successful for each in histories)
+
+
+@pytest.mark.parametrize(
+    ("target", "name", "replacement"),
+    [
+        (ChoiceSink, "abort", lambda *_: None),
+        (TokenStream, "_discard_tokens", lambda *_: None),
+        (SchedulerLink, "send_close", SchedulerLink.send),
+    ],
+)
+@run_in_virtual_time
+async def test_simulation_finds_a_defect(target, name, replacement):
+    with mock.patch.object(target, name, replacement), pytest.raises(AssertionError):
+        for seed in range(12):
+            await simulate_streams(seed, 6)
+
+
+@pytest.mark.parametrize("transitions", [FRONTEND_TRANSITIONS, SCHEDULER_TRANSITIONS])
+def test_stream_is_closed_once_has_one_result_and_then_no_output(transitions):
+    def visit_paths(state, seen):
+        assert set(transitions[state]) & {Event.CLOSE, Event.RESULT} == {Event.CLOSE, Event.RESULT} - seen
+        assert not (seen & {Event.CLOSE, Event.RESULT, Event.END} and Event.OUTPUT in transitions[state])
+        for event, next_state in transitions[state].items():
+            if next_state is not state:
+                visit_paths(next_state, seen | {event})
+
+    visit_paths(next(iter(transitions)), set())
