@@ -161,7 +161,7 @@ def test_status_and_balance_tables(shared_cluster):
     assert "treasury" in run_shardex("balance", "--all", "--cluster", shared_cluster.cluster_path)
 
 
-async def test_gateway_whose_partition_lost_its_members_forwards(start_cluster):
+async def test_gateway_whose_partition_lost_its_members_uses_another(start_cluster):
     cluster = await start_cluster(gateway_count=2, member_count=24)
     await cluster.registry.refresh()
     schedulers = {each: cluster.registry.ownership.get_scheduler_id(each) for each in cluster.registry.members.rows}

@@ -3,6 +3,7 @@
 import json
 import math
 import time
+import urllib.request
 from typing import Literal
 
 import openai
@@ -41,13 +42,20 @@ def directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(directory, tmp_path_factory):
-    with run_up_command(tmp_path_factory.mktemp("co-op"), "--model", directory, "--drift", 1e-6) as cluster:
+    options = "--model", directory, "--drift", 1e-6, "--gateways", 2
+    with run_up_command(tmp_path_factory.mktemp("co-op"), *options) as cluster:
         yield cluster.description
 
 
 @pytest.fixture(scope="module")
 def client(cluster):
-    with openai.OpenAI(base_url=cluster.api_urls[0] + "/v1", api_key=cluster.api_key) as client:
+    """Another gateway schedules its requests, so every option and result is encoded in messages."""
+    headers = {"Authorization": f"Bearer {cluster.api_key}"}
+    with urllib.request.urlopen(urllib.request.Request(cluster.api_urls[0] + "/v1/members", None, headers)) as response:
+        scheduler_ids = {member["scheduler_id"] for member in json.load(response)["data"]}
+    gateways = [node for node in cluster.nodes if node.role == "gateway"]
+    (url,) = [url for node, url in zip(gateways, cluster.api_urls, strict=True) if node.id not in scheduler_ids]
+    with openai.OpenAI(base_url=url + "/v1", api_key=cluster.api_key) as client:
         yield client
 
 

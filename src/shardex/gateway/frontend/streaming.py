@@ -105,6 +105,7 @@ class EventStream:
         finally:
             self._is_direct = False
             timer.cancel()
+            admitted.cancel()  # Its callback refers back to it.
             task.cancel()
         return response
 
