@@ -38,6 +38,7 @@ class Reservation:
     account_id: str
     credit: int
     rollback_count: int = 0  # Of the writer's log, before the request's first record.
+    expiry_count: int = 0  # Likewise: how often the writer was paused for so long that its seals may have expired.
 
 
 class _Waiter(NamedTuple):

@@ -53,6 +53,7 @@ class LogAppender:
     """One incarnation of a writer. The caller makes one append at a time."""
 
     def __init__(self, store: Store, writer_id: str) -> None:
+        self.process_id = os.urandom(8)
         self.head = layout.Head()
         self.head_revision = 0
         self.rollback_count = 0  # Rises when a claim finds that the store may have lost batches of this log.
@@ -110,6 +111,7 @@ class LogAppender:
         self.head = replace(
             head,
             incarnation_id=os.urandom(16),
+            process_id=self.process_id,
             write_count=0,
             ended_incarnations=head.list_incarnations()[-MAX_ENDED_INCARNATION_COUNT:],
         )

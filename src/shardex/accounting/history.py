@@ -14,10 +14,11 @@ from shardex.accounting.log import (
     iterate_logs,
     retry_on_truncation,
 )
+from shardex.accounting.seals import decode_seal
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
 from shardex.ledger.segment import LoggedRequest, RequestQuery, select_requests
-from shardex.store.interface import Selector, Store
+from shardex.store.interface import Selector, Snapshot, Store
 
 logger = logging.getLogger(__name__)
 
@@ -57,8 +58,24 @@ class History:
                 yield request
 
     async def _find_request(self, request_id: ParsedRequestId) -> LoggedRequest:
-        writer_id, query = request_id.writer_id, RequestQuery(request_id.text)
-        snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(layout.ARCHIVE_KEY))
+        snapshot = await self._read_log_end(request_id.writer_id, Selector(layout.SEAL_PREFIX + request_id.text))
+        if locator := decode_seal(snapshot, request_id.text):
+            query = RequestQuery(request_id.text, writer_id=locator.writer_id)
+            if logged := await self._search_log(await self._read_log_end(locator.writer_id), locator, query):
+                return logged
+        if logged := await self._search_log(snapshot, request_id, RequestQuery(request_id.text)):
+            return logged
+        raise NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
+
+    async def _read_log_end(self, writer_id: str, *selectors: Selector) -> Snapshot:
+        keys = layout.HEAD_PREFIX + writer_id, layout.ARCHIVE_KEY
+        return await self._store.read(*map(Selector, keys), *selectors)
+
+    async def _search_log(
+        self, snapshot: Snapshot, request_id: ParsedRequestId, query: RequestQuery
+    ) -> LoggedRequest | None:
+        """Search the log that issued `request_id`, from then on. A later close may follow any close."""
+        writer_id, is_close = request_id.writer_id, bool(query.writer_id)
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         archived_sequence = state.sequences.get(writer_id, 0)
         head, start_sequence = decode_heads(snapshot).get(writer_id, layout.Head()), request_id.sequence
@@ -75,7 +92,7 @@ class History:
         def is_last_record(logged: LoggedRequest, sequence: int) -> bool:
             """Return whether no batch after `sequence` can replace `logged`."""
             may_be_reversed = logged.record.is_provisional and sequence < head.last_reversal_sequence
-            return not (logged.record.is_interim or may_be_reversed)
+            return not (logged.record.is_interim or may_be_reversed or is_close)
 
         if newest is not None and is_last_record(newest, archived_sequence):
             return newest
@@ -86,8 +103,8 @@ class History:
                 newest = next(reversed(select_requests(stored, query)), newest)
                 if newest is not None and is_last_record(newest, stored.sequence):
                     return newest
-        if newest is None:
-            raise archive_error or NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
+        if newest is None and archive_error:
+            raise archive_error
         return newest
 
     async def _find_archived_request(
@@ -104,7 +121,7 @@ class History:
             if requests:
                 record = requests[-1].record
                 may_be_replaced = record.is_interim or (record.is_provisional and has_later_reversal)
-                if archive_error is None or not may_be_replaced:
+                if archive_error is None or not (may_be_replaced or query.writer_id):
                     return requests[-1]
         if archive_error is not None:
             raise archive_error

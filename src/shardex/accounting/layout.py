@@ -36,6 +36,7 @@ CLOSED_BATCHES_PREFIX = "ledger/closed-batches/"
 PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by request ID.
 ADOPTED_TICKETS_KEY = "ledger/adopted-tickets"  # AdoptedTicket by hex ticket ID.
 SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
+SEAL_PREFIX = "ledger/seal/"  # + request ID: a request ID of the log that closes it; see `closes`.
 PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.
 PAYERS_PREFIX = "ledger/payers/"  # + partition and member ID: PayerTotals.
 ARCHIVE_KEY = "ledger/archive"
@@ -63,6 +64,7 @@ class Head(Struct, frozen=True, array_like=True):
     # The store once lost the batches after this sequence, which request IDs from before this Unix time may name.
     rewound_sequence: int = 0
     rewound_at_s: float = 0.0
+    process_id: bytes = b""  # Of the latest claim. A fenced process keeps it, and its requests.
 
     @property
     def has_duties(self) -> bool:

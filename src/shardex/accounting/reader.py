@@ -90,7 +90,7 @@ class LedgerReader:
         subsidized_groups = layout.decode_entries(snapshot, subsidized_prefix, list[str]).values()
         is_subsidized = any(record.request_id in group for group in subsidized_groups)
         is_reversed = record.is_reversal and not is_subsidized  # A reversal after the subsidy has no effect.
-        revision = (record.is_reversal and record.prior_revision) or logged.revision
+        revision = (record.is_reversal and record.prior_revision) or record.final_revision or logged.revision
         members = MEMBERS.decode_rows(snapshot, member_ids)
         convicted_ids |= {member_id for member_id in member_ids if members[member_id].voided_revision is not None}
 
@@ -110,7 +110,7 @@ class LedgerReader:
         is_tainted = (
             record.is_tainted or bool(convicted_ids) or any(self._is_suspect(each, record) for each in member_ids)
         )
-        fee = 0 if is_subsidized else record.fee
+        fee = 0 if is_subsidized else record.prior_fee + record.fee
         return views.RequestView(
             record.request_id, record.account_id, jobs, is_tainted, fee, is_subsidized, record.is_interim
         )

@@ -17,6 +17,7 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.migration import require_supported_format
 from shardex.accounting.overview import OVERVIEW_INTERVAL_S, OverviewBuilder, read_overview
 from shardex.accounting.ring import HEARTBEAT_INTERVAL_S, MAX_OBSERVATION_GAP_S, WriterRing
+from shardex.accounting.seals import SealedRequestError, read_sealed_ids
 from shardex.accounting.standings import Standings
 from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import (
@@ -67,6 +68,7 @@ class _QueuedRequest:
     future: asyncio.Future[int] | None
     is_sent: asyncio.Future[bool | None] | None = None  # Of a provisional record.
     reservation: Reservation | None = None
+    is_close: bool = False  # Of another log's request.
     revision: int = 0  # Once it is durable.
     funding_task: asyncio.Task[Reservation | None] | None = None  # Reserves the record's cost again after a fence.
 
@@ -102,6 +104,7 @@ class LedgerWriter:
         self._on_adopted = on_adopted
         self._on_fenced = on_fenced
         self._appender = LogAppender(store, self.writer_id)
+        self.process_id = self._appender.process_id
         self._append_lock = asyncio.Lock()
         self._ring = WriterRing(self.writer_id)
         self._overview_builder = OverviewBuilder(store)
@@ -116,6 +119,8 @@ class LedgerWriter:
         self._provisional_requests: dict[str, _QueuedRequest] = {}  # By ID. Durable, and not confirmed or reversed.
         self._resolutions: dict[CheckId, Resolution] = {}
         self._retained_ids: set[CheckId] = set()  # Checks whose remainder stays open after their resolution.
+        self._sealed_ids: set[str] = set()  # Of this log's requests, as of its latest fence.
+        self._fenced_revision = self._expiry_count = 0
         self._check_counts = CheckCounts()
         self._committed_at_s = self._committed_at_unix_s = self._marked_at_s = 0.0
         self._carry_sequence = self._marked_sequence = 0
@@ -126,6 +131,11 @@ class LedgerWriter:
         """False while the log may have open checks that `on_adopted` has not received yet."""
         return not (self._is_fenced or self._is_adopting)
 
+    @property
+    def rollback_count(self) -> int:
+        """It rises when this writer finds that the store may have lost writes."""
+        return self._appender.rollback_count
+
     async def start(self) -> None:
         """Take over this gateway's log, waiting for the store if necessary."""
         await retry_until_available(lambda: require_supported_format(self._store), RETRY_DELAY_S)
@@ -133,9 +143,25 @@ class LedgerWriter:
 
     async def _start_incarnation(self) -> None:
         await self._appender.claim_log()
+        if self._is_fenced:
+            await retry_until_available(self._drop_sealed_requests, RETRY_DELAY_S)
         self._is_fenced = False
         self._record_commit()
         self._report_adopted([check for _, check in self._appender.open_checks.entries.values()])
+
+    async def _drop_sealed_requests(self) -> None:
+        """Other gateways may have closed requests while this process did not hold its log."""
+        self._sealed_ids, expired_revision = await read_sealed_ids(self._store, self.writer_id)
+        self._expiry_count += expired_revision > self._fenced_revision
+        queued_requests = (*self._queue, *self._unfunded_queue)
+        self.withdraw_requests(
+            {each.record.request_id for each in queued_requests if self._may_be_sealed(each.record, each.reservation)},
+            SealedRequestError(f"the request was closed while ledger writer_id={self.writer_id} was fenced"),
+        )
+
+    def _may_be_sealed(self, record: RequestRecord, reservation: Reservation | None) -> bool:
+        is_stale = reservation is not None and reservation.expiry_count != self._expiry_count
+        return is_stale or record.request_id in self._sealed_ids
 
     async def run(self) -> None:
         await run_together(
@@ -194,7 +220,7 @@ class LedgerWriter:
         if len(self._queue) + len(self._unfunded_queue) >= MAX_QUEUED_REQUEST_COUNT:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
         reservation = await self._allowances.reserve(account_id, credit)
-        reservation.rollback_count = self._appender.rollback_count
+        reservation.rollback_count, reservation.expiry_count = self.rollback_count, self._expiry_count
         return reservation
 
     def release(self, reservation: Reservation) -> None:
@@ -214,6 +240,8 @@ class LedgerWriter:
         """
         self._require_open()
         self._validate_record(record)
+        if self._may_be_sealed(record, reservation):
+            raise SealedRequestError(f"request_id={record.request_id} was closed while its writer was fenced")
         record.is_provisional = is_sent is not None
         is_funded = reservation is None or reservation in self._allowances.reservations
         if reservation is not None and record.is_interim:
@@ -230,6 +258,19 @@ class LedgerWriter:
         else:
             self._unfunded_queue.append(_QueuedRequest(record, future, is_sent, reservation))
         return await future
+
+    async def commit_close(self, record: RequestRecord, rollback_count: int) -> None:
+        """Like `commit`, for another log's request that this writer has sealed since it had `rollback_count`.
+
+        The account pays from its balance, or borrows. `on_adopted` receives the checks that `record` opens.
+        """
+        self._require_open()
+        self._validate_record(record, is_close=True)
+        reservation = Reservation(record.account_id, 0, rollback_count, self._expiry_count)
+        future: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self._unfunded_queue.append(_QueuedRequest(record, future, reservation=reservation, is_close=True))
+        self._wakeup.set()
+        await future
 
     def is_awaiting_credit(self, request_id: str) -> bool:
         """Return whether a fence has taken the credit of a queued record of `request_id`, and none replaces it yet."""
@@ -294,8 +335,8 @@ class LedgerWriter:
         if self._is_closed:
             raise FencedError(f"ledger writer_id={self.writer_id} is closed")
 
-    def _validate_record(self, record: RequestRecord) -> None:
-        if parse_request_id(record.request_id).writer_id != self.writer_id:
+    def _validate_record(self, record: RequestRecord, is_close: bool = False) -> None:
+        if not is_close and parse_request_id(record.request_id).writer_id != self.writer_id:
             raise InvalidInputError(f"request_id={record.request_id} was not issued by writer_id={self.writer_id}")
         if len(record.jobs) > MAX_BATCH_JOB_COUNT:
             raise TooLargeError(f"request has {len(record.jobs)} jobs; the limit is {MAX_BATCH_JOB_COUNT}")
@@ -383,13 +424,17 @@ class LedgerWriter:
             if check_id in self._retained_ids or check_id not in self._appender.open_checks.entries:
                 del self._resolutions[check_id]
         self._drop_replaced_resolutions(batch)
+        closes = [each.record for each in itertools.islice(self._queue, len(batch.requests)) if each.is_close]
         self._complete_requests(batch, self._appender.revision)
+        check_ids = (get_job_check_id(job) for record in closes for job in record.jobs if job.has_new_draw)
+        checks = filter(None, map(self.get_open_check, check_ids))
+        self._report_adopted([check for check in checks if not check.job.is_running])
 
     def _drop_replaced_resolutions(self, batch: Batch) -> None:
-        """The end of a remainder must not close the check that a record in `batch` has opened with the same ID."""
+        """A provisional check's outcome must not close the check, if any, with which `batch` has replaced it."""
         for request in batch.requests if self._resolutions else ():
             for check_id in (get_job_check_id(job) for job in request.jobs if job.was_running):
-                if (check := self.get_open_check(check_id)) and check.job.disposition.opens_check:
+                if (check := self.get_open_check(check_id)) is None or check.job.disposition.opens_check:
                     self._resolutions.pop(check_id, None)
 
     def _complete_requests(self, batch: Batch, revision: int) -> None:
@@ -420,7 +465,10 @@ class LedgerWriter:
             queued = self._unfunded_queue.popleft()
             if reservation := task.result():
                 self._allowances.release(reservation)
-            elif queued.is_sent:  # Its answer is not sent, so the account need not borrow for it.
+            if queued.is_close and queued.reservation and queued.reservation.rollback_count != self.rollback_count:
+                queued.complete_commit(UnavailableError("the store may have lost the request's seal"))
+                continue
+            if queued.is_sent and not reservation:  # Its answer is not sent, so the account need not borrow for it.
                 message = f"account_id={queued.record.account_id} has spent this request's reservation"
                 queued.complete_commit(InsufficientCreditError(message))
                 continue
@@ -540,7 +588,7 @@ class LedgerWriter:
             else:
                 for _ in batch.requests:
                     self._queue.popleft().complete_commit(CommitUnknownError(str(error)))
-        self._unfinished_commit, self._is_fenced = None, True
+        self._unfinished_commit, self._is_fenced, self._fenced_revision = None, True, self._appender.revision
         self._unfunded_queue.extendleft(reversed(self._queue))
         self._queue.clear()
         for queued in self._unfunded_queue:

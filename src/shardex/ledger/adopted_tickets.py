@@ -46,7 +46,7 @@ class AdoptedTickets:
         for job in request.jobs:
             ticket_id, check_key = _get_check_key(writer_id, job.signed_receipt.receipt)
             if ticket := self.entries.get(ticket_id):
-                ticket.job = DisputedJob(job.credit, request.get_check_payer_id(), revision)
+                ticket.job = DisputedJob(job.credit, request.get_check_payer_id(), request.final_revision or revision)
                 ticket.provisional_request_id = request.request_id if request.is_provisional else ""
                 if ticket.checks.get(check_key):
                     self._remove_check(ticket_id, check_key)

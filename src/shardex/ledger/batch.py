@@ -133,7 +133,8 @@ class OpenChecks:
                 elif job.disposition and (entry := self.entries.get(get_job_check_id(job))):
                     # A dispute holds the job's current credit, and refunds it after a conviction.
                     current_job = replace(entry[1].job, credit=0 if request.is_reversal else job.credit)
-                    check = replace(entry[1], job=current_job, record_revision=revision, is_interim=request.is_interim)
+                    check = replace(entry[1], job=current_job, is_interim=request.is_interim)
+                    check.record_revision = request.final_revision or revision
                     check.provisional_request_id = _get_provisional_id(request)
                     self.entries[get_job_check_id(job)] = entry[0], check
         if sent_ids := set(batch.sent_request_ids):

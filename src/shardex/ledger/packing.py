@@ -71,6 +71,8 @@ class PackedRequest(Struct, array_like=True, gc=False):
     prior_revision: int
     draw_age_s: int
     loan_credit: int
+    prior_fee: int = 0
+    final_revision: int = 0
 
 
 SCREEN_FLAG, TAINTED_FLAG, INTERIM_FLAG, PROVISIONAL_FLAG, REVERSAL_FLAG = 1, 2, 4, 8, 16
@@ -246,6 +248,8 @@ class _Packer:
             request.prior_revision,
             request.draw_age_s,
             request.loan_credit,
+            request.prior_fee,
+            request.final_revision,
         )
 
     def pack_closed_check(self, closed: ClosedCheck) -> _ClosedCheck:
@@ -335,6 +339,8 @@ class Unpacker:
             bool(flags & REVERSAL_FLAG),
             request.draw_age_s,
             request.loan_credit,
+            request.prior_fee,
+            request.final_revision,
         )
 
     def _unpack_closed_check(self, closed: _ClosedCheck) -> ClosedCheck:

@@ -77,6 +77,8 @@ class RequestRecord(Struct, array_like=True):
     is_reversal: bool = False  # The output of the previous, provisional record was not sent.
     draw_age_s: int = 0  # How long before `ended_at_s` the oldest of its new draws was made.
     loan_credit: int = 0  # Set by a fenced writer: the account owes this much, which it could not withdraw.
+    prior_fee: int = 0  # What the request's first final record charged, if this is a later one.
+    final_revision: int = 0  # Of that record. This one only adds credit, which settles with that record's.
 
     @property
     def added_credit(self) -> int:

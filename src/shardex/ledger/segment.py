@@ -41,6 +41,7 @@ class RequestQuery(Struct, frozen=True, array_like=True):
     member_id: str = ""
     first_revision: int = 0
     last_revision: int = 2**63 - 1
+    writer_id: str = ""  # The log to search for `request_id`, if it is not the request's own.
 
     def overlaps_span(self, span: Span) -> bool:
         if self.request_id:
@@ -121,7 +122,7 @@ def build_segment(batches: Sequence[StoredBatch]) -> tuple[str, Span, bytes]:
 def search_segment(name: str, file: BinaryIO, query: RequestQuery) -> list[LoggedRequest]:
     """Return the requests that match `query`, oldest first. Raise VerificationError if a byte read is corrupt."""
     if query.request_id:
-        writer_id = parse_request_id(query.request_id).writer_id
+        writer_id = query.writer_id or parse_request_id(query.request_id).writer_id
         entries = [entry for entry in _read_header(name, file, _HeaderPrefix).batches if entry.writer_id == writer_id]
     else:
         header = _read_header(name, file, _Header)

@@ -4,6 +4,8 @@ import collections
 import math
 from collections.abc import Container, Iterable, Iterator, Mapping
 
+from msgspec.structs import replace
+
 from shardex.ledger.accounts import Account, DisputedJob, Member
 from shardex.ledger.adopted_tickets import AdoptedTickets
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
@@ -237,6 +239,9 @@ class LedgerState:
                 member.voided_credit += credit
                 payer.refunded_credit += credit
                 continue
+            if request.final_revision:
+                self._raise_credit(member_id, attempt.ticket_id.hex(), request.final_revision, payer_id, credit)
+                continue
             batch = member.get_open_settlement_batch(revision, ended_at_s, max_job_count)
             batch.credit += credit
             if payment:
@@ -258,6 +263,17 @@ class LedgerState:
             if disposition and has_final_draws:
                 batch.open_check_count += 1
         payer.spent_credit += paid_count * credit
+
+    def _raise_credit(self, member_id: str, ticket_id: str, job_revision: int, payer_id: str, credit: int) -> None:
+        """Add `credit` to that of a job with a final record, in whichever state that is."""
+        member = self.members[member_id]
+        if member.can_change_credit(job_revision):
+            member.find_settlement_batch(job_revision).credit += credit
+            self.record_payment(member_id, job_revision, payer_id, credit)
+        elif job := member.held_jobs.get(ticket_id):
+            member.held_jobs[ticket_id] = replace(job, credit=job.credit + credit)
+        else:
+            self.accounts[member_id].settled_credit += credit
 
     def _move_prior_credit(
         self, request: PackedRequest, attempt: PackedAttempt, job_index: int, member_id: str

@@ -1,0 +1,145 @@
+"""Closes, in this gateway's log, the streams that it delivered for a scheduler that did not record them.
+
+Two logs must never pay for the same position, so a request has one writer at a time:
+
+- Its own log has that right until the request is **sealed**. The seal is a key that names the closing log.
+- A request is sealed only if its own log cannot add to it: its record is final, or its process does not hold the log.
+  The seal is conditional on FENCE_KEY, which every claim of a log rewrites.
+- A process that claims its log again reads the seals first, and drops those requests' records.
+- A close continues the newest record, which is read after the seal. So a repeated close adds nothing.
+
+For example, A is paused with a queued record, and is fenced. B seals the request, and closes it. When A wakes, its
+append fails, and it finds the seal. Had A claimed its log first, B's seal would have failed, and A would pay.
+"""
+
+import asyncio
+import dataclasses
+import itertools
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from shardex.accounting import layout
+from shardex.accounting.history import History
+from shardex.accounting.log import decode_heads
+from shardex.accounting.seals import decode_seal, encode_seal
+from shardex.accounting.writer import LedgerWriter
+from shardex.clock import get_monotonic_s
+from shardex.errors import NotFoundError, UnavailableError
+from shardex.ledger.records import RequestRecord
+from shardex.ledger.request_id import parse_request_id
+from shardex.ledger.segment import LoggedRequest
+from shardex.store.interface import ROLLBACK_KEY, Selector, Store
+from shardex.tasks import run_periodically, wait_for_event
+
+logger = logging.getLogger(__name__)
+
+# Members keep their edges, and the settler keeps a running job pending, for at least twice as long.
+CLOSE_TIMEOUT_S = 300.0
+SEAL_INTERVAL_S = 0.25
+LOOKUP_INTERVAL_S = 6.0  # While the request's process seems to run. It exceeds the time to a dead one's adoption.
+RETRY_DELAY_S = 0.5
+MAX_SEAL_COUNT = 400  # Per transaction.
+CONCURRENT_LOOKUP_COUNT = 4
+
+CreateRecord = Callable[[LoggedRequest | None], Awaitable[RequestRecord | None]]
+
+
+@dataclasses.dataclass(eq=False)
+class Close:
+    request_id: str
+    process_id: bytes  # Of the scheduler that ran the request.
+    locator: str
+    expiry_s: float
+    is_final: bool = False  # The request has a final record.
+    may_be_sealed: bool = False
+    is_sealed: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+
+    @property
+    def writer_id(self) -> str:
+        return parse_request_id(self.request_id).writer_id
+
+
+class Closes:
+    """A request may have one `Close` in the whole co-op: that of its front end."""
+
+    def __init__(self, store: Store, writer: LedgerWriter, history: History) -> None:
+        self._store = store
+        self._writer = writer
+        self._history = history
+        self._unsealed: dict[Close, None] = {}  # An ordered set.
+        self._lookup_slots = asyncio.Semaphore(CONCURRENT_LOOKUP_COUNT)
+
+    async def run(self) -> NoReturn:
+        await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
+
+    def create_close(self, request_id: str, process_id: bytes) -> Close:
+        return Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s() + CLOSE_TIMEOUT_S)
+
+    async def write_close(self, close: Close, create_record: CreateRecord) -> RequestRecord | None:
+        """Commit what `create_record` makes of the newest record. Return None if that is nothing, or `close` expires.
+
+        `create_record` may be called several times, and may raise UnavailableError.
+        """
+        while get_monotonic_s() < close.expiry_s:
+            try:
+                rollback_count = self._writer.rollback_count
+                is_sealed = await self._wait_for_seal(close)
+                previous = await self._find_record(close.request_id)
+                close.is_final = previous is not None and not previous.record.is_interim
+                if not (is_sealed or close.is_final):
+                    continue
+                if (record := await create_record(previous)) is None:
+                    return None
+                if is_sealed and get_monotonic_s() < close.expiry_s:
+                    await self._writer.commit_close(record, rollback_count)
+                    return record
+            except UnavailableError as error:
+                logger.warning("the close of request_id=%s will be retried: %s", close.request_id, error)
+                await asyncio.sleep(RETRY_DELAY_S)
+        logger.warning("the close of request_id=%s has expired after %g s", close.request_id, CLOSE_TIMEOUT_S)
+        return None
+
+    async def _wait_for_seal(self, close: Close) -> bool:
+        close.is_sealed.clear()  # A rollback of the store may have lost an earlier one.
+        self._unsealed[close] = None
+        try:
+            await wait_for_event(close.is_sealed, LOOKUP_INTERVAL_S)
+        finally:
+            self._unsealed.pop(close, None)
+        return close.is_sealed.is_set()
+
+    async def _find_record(self, request_id: str) -> LoggedRequest | None:
+        async with self._lookup_slots:
+            try:
+                return await self._history.find_request(request_id)
+            except NotFoundError:
+                return None
+
+    async def _seal_requests(self) -> None:
+        closes = iter(list(self._unsealed))
+        while group := list(itertools.islice(closes, MAX_SEAL_COUNT)):
+            await self._seal_group(group)
+
+    async def _seal_group(self, closes: list[Close]) -> None:
+        rollback_count = self._writer.rollback_count
+        keys = {layout.FENCE_KEY, ROLLBACK_KEY, layout.REVISION_OFFSET_KEY}
+        keys.update(layout.HEAD_PREFIX + close.writer_id for close in closes)
+        keys.update(layout.SEAL_PREFIX + close.request_id for close in closes if close.may_be_sealed)
+        snapshot = await self._store.read(*map(Selector, sorted(keys)))
+        heads, offset = decode_heads(snapshot), layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
+        sealed_closes, new_closes = [], []
+        for close in closes:
+            head = heads.get(close.writer_id, layout.Head())
+            if locator := decode_seal(snapshot, close.request_id):
+                sealed_closes += [close] * (locator.text == close.locator)
+            elif close.is_final or not head.is_active or head.process_id != close.process_id:
+                close.may_be_sealed = True
+                new_closes.append(close)
+        puts = {layout.SEAL_PREFIX + close.request_id: encode_seal(close.locator, offset) for close in new_closes}
+        conditions = {key: layout.get_revision(snapshot, key) for key in (layout.FENCE_KEY, ROLLBACK_KEY, *puts)}
+        if puts and await self._store.transact(conditions, puts):
+            sealed_closes += new_closes
+        for close in sealed_closes if rollback_count == self._writer.rollback_count else ():
+            self._unsealed.pop(close, None)
+            close.is_sealed.set()
