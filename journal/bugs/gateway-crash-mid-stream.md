@@ -11,7 +11,9 @@ members earned 0 of 6,008, no job was drawn, and the request could never be tain
 **Cost.** Every stream that outlasts its first token by 1 s has one more record, in the store and the archive. The shorter interval adds
 at most 20 records per second and gateway.
 
-**Remainder, and why it cannot be closed.** The tokens since the last record are lost with the gateway. Sending and recording are two writes, and a
+**Second fix.** A front end that survives its scheduler pays for the rest with a [close](../closes.md).
+
+**Remainder, and why it cannot be closed.** If the front end is lost, so is the knowledge of what it sent since its last acknowledgement, or, with its scheduler, since the last record. Sending and recording are two writes, and a
 crash can fall between them:
 
 | Order | Result |

@@ -11,8 +11,7 @@ window exist to prevent. Emptying a partition before it moves would stop a model
 
 **Mitigation.** Partitions move by load only from a busy gateway or to one with few members.
 
-**Remedy.** The front end must close the attempt at its last delivered token, and continue at another scheduler.
+**Remedy.** The front end now [closes](../closes.md) the attempt at its last delivered token, so those positions are paid. It must also continue at another scheduler.
 
 **Tests.** The expected failure `test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved` in `tests/e2e/test_takeover.py`. The checks
-"no other request fails", "a fault fails only the requests open on a lost gateway" and "each delivered position of each block is paid once" of `tools/promise_check` fail when a fault hits such a stream.
-The fault driver's credit checker exempts a crashed scheduler's streams from its lower bound, as it did a crashed gateway's own clients.
+"no other request fails" and "a fault fails only the requests open on a lost gateway" of `tools/promise_check` fail when a fault hits such a stream.

@@ -15,11 +15,13 @@ from msgspec.structs import replace
 
 from shardex.accounting import closes, layout, writer
 from shardex.accounting.history import History
+from shardex.accounting.operations import grant_credit
+from shardex.accounting.seals import SealedRequestError
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger import accounts
 from shardex.ledger.closing import DeliveredAttempt, create_close
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord
-from tests.accounting.simulation import StoreClient, run_simulation
+from tests.accounting.simulation import StoreClient, run_simulation, simulate
 from tests.accounting.test_fault_schedules import FAULT_NAMES, MEMBER_IDS, SEED_COUNT, Scenario
 from tests.ledger.builders import create_job, create_resolution
 
@@ -149,7 +151,10 @@ class CloseScenario(Scenario):
         job_count = 0
         for stream in self.streams:
             try:
-                view, logged = await reader.get_request(stream.request_id), await history.find_request(stream.request_id)
+                view, logged = (
+                    await reader.get_request(stream.request_id),
+                    await history.find_request(stream.request_id),
+                )
             except NotFoundError:
                 assert not stream.must_be_paid, "a delivered position is unpaid"
                 continue
@@ -215,3 +220,39 @@ def test_checker_detects_a_seal_that_ignores_a_new_claim(run_scenario, monkeypat
     monkeypatch.setattr(StoreClient, "transact", transact_late)
     with pytest.raises(AssertionError, match="paid twice"):
         run_scenario(0, ["pause_node"])
+
+
+async def close_request(cooperative, scheduler, frontend):
+    """Pause `scheduler` with a queued record of 7 credit, and close that request with 9. Return its commit."""
+    await grant_credit(cooperative.store, "requester", 100)
+    request_id, job = scheduler.writer.create_request_id(), create_job("member", 7)
+    reservation = await scheduler.writer.reserve("requester", 10)
+    scheduler.store.is_partitioned = True
+    record = RequestRecord(request_id, "requester", time.time(), [job])
+    commit = asyncio.create_task(scheduler.writer.commit(record, reservation))
+    closer = closes.Closes(
+        frontend.store, frontend.writer, History(frontend.store, cooperative.create_archive_client())
+    )
+    attempts, sealer = [DeliveredAttempt([job.signed_receipt.receipt], [9])], asyncio.create_task(closer.run())
+
+    async def create_record(previous):
+        return create_close(request_id, "requester", previous, attempts, lambda _: [job.disposition], time.time())
+
+    assert await closer.write_close(closer.create_close(request_id, scheduler.writer.process_id), create_record)
+    sealer.cancel()
+    return commit
+
+
+@simulate
+async def test_writer_that_wakes_after_its_seals_expired_writes_no_earlier_request(cooperative):
+    scheduler, frontend = await cooperative.start_gateway("scheduler"), await cooperative.start_gateway("frontend")
+    cooperative.start_coordinator(retention_s=60)
+    commit = await close_request(cooperative, scheduler, frontend)
+    assert cooperative.memory.count_keys(layout.SEAL_PREFIX) == 1
+    await asyncio.sleep(120)
+    assert cooperative.memory.count_keys(layout.SEAL_PREFIX) == 0
+    scheduler.store.is_partitioned = False
+    with pytest.raises(SealedRequestError):
+        await commit
+    await scheduler.commit_request([create_job("member", 1)])
+    assert await cooperative.get_balance() == 100 - 9 - 1

@@ -216,10 +216,8 @@ class Scenario:
         for view in await reader.list_balances():
             if view.account_id != TREASURY_ACCOUNT_ID:
                 assert balances[view.account_id] >= -loans[view.account_id]
-                assert (view.balance, view.pending_credit) == (
-                    max(balances[view.account_id], 0),
-                    pending_credit[view.account_id],
-                )
+                expected = max(balances[view.account_id], 0), pending_credit[view.account_id]
+                assert (view.balance, view.pending_credit) == expected, "a balance differs from the clients' records"
         assert (await reader.get_audit_totals()).job_count == state_counts.total()
         assert len(state_counts) == 3 and min(state_counts.values()) >= 10, "the run had too little traffic"
         await self.check_nothing_remains_open()
@@ -296,5 +294,5 @@ def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, mo
             appender.head, appender.head_revision = head, entry.revision
 
     monkeypatch.setattr(LogAppender, "_interpret_conflict", assume_not_applied)
-    with pytest.raises(AssertionError, match="credit is not conserved"):
+    with pytest.raises(AssertionError, match=r"credit is not conserved|a balance differs"):
         run_scenario(seed, ["inject_timeouts"])

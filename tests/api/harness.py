@@ -63,6 +63,7 @@ class ScriptedEngine:
     def __init__(self) -> None:
         self.scripts: list[list[object]] = []
         self.requests: list[GenerationRequest] = []
+        self.checkpoints: list[object] = []
         self.unblocked = asyncio.Event()
         self.cancelled = asyncio.Event()
         self.has_chain = True
@@ -72,7 +73,7 @@ class ScriptedEngine:
         self.demand = DemandMeter()
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
-        self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0)
+        self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0, process_id=b"")
         self.auditor = SimpleNamespace(replica_prober=SimpleNamespace(unresponsive_ids=set(), responses={}))
         self.auditor.judges = SimpleNamespace(
             status=SimpleNamespace(can_check=lambda _: True, find_oversized_check=lambda *_: None)
@@ -96,6 +97,10 @@ class ScriptedEngine:
 
     def create_request_id(self) -> str:
         return f"request-{next(self._request_numbers)}"
+
+    async def close_stream(self, checkpoint: object) -> None:
+        self.checkpoints.append(checkpoint)
+        await asyncio.Event().wait()
 
     async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         self.requests.append(request)

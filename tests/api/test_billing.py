@@ -56,12 +56,14 @@ class ManualAttempt:
         )
         self.ended = asyncio.get_running_loop().create_future()
         self.members, self.committed_count, self.issued_at_s, self.is_first_token = [], 0, 0.0, False
+        self.edge_digests = bytes(32 * (block_count + 1))
         self._model, self._handle_token = model, handle_token
 
     def emit_tokens(self, token_count):
         for _ in range(token_count):
             if not self.ended.done():
                 self.committed_count += 1
+                self.is_first_token = self.committed_count == 1
                 if not self._handle_token(self, TOKEN_ID) or self.committed_count == self.ticket.max_token_count:
                     self.end(None)
 

@@ -7,9 +7,15 @@ from unittest import mock
 
 import pytest
 
+from shardex.accounting.closes import Closes
+from shardex.accounting.history import History
+from shardex.accounting.writer import LedgerWriter
 from shardex.errors import LeaseExpiredError, RevokedError
 from shardex.gateway.frontend import server
+from shardex.gateway.scheduler.running.closer import Closer
 from shardex.gateway.streams import messages
+from shardex.ledger.records import Disposition
+from shardex.tasks import run_together
 from tests.api.harness import MEMBER_ID
 from tests.api.test_billing import (  # noqa: F401
     TOKEN_COUNT,
@@ -121,21 +127,28 @@ async def test_tokens_that_never_arrive_cost_nothing(monkeypatch, exchange):
     assert count_tokens(response) == 1 and b"lost the gateway" in response
 
 
-@pytest.mark.parametrize(
-    "is_restored",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="stopped-gateway-leaves-forwarded-tokens-unpaid: a token is written before it is acknowledged",
-            ),
-        ),
-    ],
-)
-async def test_every_written_token_is_paid_if_its_acknowledgement_is_lost(monkeypatch, exchange, is_restored):
+@pytest.fixture
+async def closer(monkeypatch, exchange, registry):
+    """Give the front end's scripted engine a real log, in which it closes streams."""
+    monkeypatch.setattr("shardex.accounting.closes.LOOKUP_INTERVAL_S", 0.3)
+    writer, model = LedgerWriter(registry.store, "front end", mock.Mock(), mock.Mock()), exchange.engine._get_model
+    closes = Closes(registry.store, writer, History(registry.store, None))
+    closer = Closer(closes, writer, exchange.engine.auditor)
+    exchange.frontend.engine.close_stream = lambda checkpoint: closer.close_stream(
+        model(checkpoint.manifest), checkpoint
+    )
+    exchange.engine.auditor.draw_jobs = lambda attempt, *_: [Disposition.UNDRAWN] * len(attempt.ticket.member_ids)
+    await writer.start()
+    running = asyncio.create_task(run_together(writer.run(), closes.run()))
+    yield closer
+    running.cancel()
+    await writer.close()
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+async def test_every_written_token_is_paid_if_its_acknowledgement_is_lost(
+    monkeypatch, exchange, registry, closer, is_restored
+):
     attempt = await start_acknowledged_stream(exchange)
     (stream,) = exchange.link.streams.values()
     with drop_messages(exchange.link._channel):
@@ -146,7 +159,16 @@ async def test_every_written_token_is_paid_if_its_acknowledgement_is_lost(monkey
             if not is_restored:
                 monkeypatch.setattr("shardex.gateway.scheduler.serving.server.MAX_SILENT_SWEEP_COUNT", 1)
                 await exchange.wait_for_paid_count()
-    assert count_tokens(response) == await exchange.wait_for_paid_count() == 6
+    await wait_until(lambda: not exchange.link._closing_tasks)
+    assert count_tokens(response) == 6 and closer.closed_count == (not is_restored)
+    assert await read_net_credits(exchange, registry) == (6 * len(attempt.ticket.member_ids),) * 2
+
+
+async def test_confirmed_record_of_a_cancelled_stream_needs_no_close(exchange):
+    await start_acknowledged_stream(exchange)
+    exchange.connection.close()
+    await wait_until(lambda: exchange.frontend.engine.checkpoints and not exchange.link._closing_tasks)
+    assert await exchange.wait_for_paid_count() == 1
 
 
 async def test_new_stream_writes_no_token_while_the_scheduler_hears_nothing(monkeypatch, exchange):

@@ -1,6 +1,8 @@
 """The partitions of a gateway that fails or joins."""
 
 import asyncio
+import collections
+import contextlib
 import os
 import signal
 
@@ -70,6 +72,52 @@ async def test_requests_wait_for_a_takeover_and_the_gateway_gets_its_partition_b
         assert await complete_all_models(client) == expected
     await cluster.wait_until_ready()
     assert not cluster.registry.convictions.rows and not cluster.registry.suspensions.rows
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)
+async def test_front_end_pays_once_for_what_it_delivered_for_a_lost_scheduler(cluster, signal_number):
+    schedulers, (_, lost) = await map_schedulers(cluster), cluster.list_nodes(Role.GATEWAY)
+    (name,) = [name for name, scheduler_id in schedulers.items() if scheduler_id == lost.id]
+    body, block_count = {**BODY, "model": name, "max_tokens": 4000, "ignore_eos": True}, 4 + MODEL_NAMES.index(name)
+    token_counts = collections.Counter()  # By request ID.
+
+    async def read_stream(client):
+        with contextlib.suppress(ApiError):
+            async for event in client.stream_events(PATH, body):
+                token_counts[event["id"]] += sum(len(choice["token_ids"]) for choice in event["choices"])
+
+    async def has_record():
+        with contextlib.suppress(ApiError):
+            return token_counts and await client.get_json(f"/v1/requests/{next(iter(token_counts))}")
+
+    async def is_paid_once():
+        for request_id, token_count in token_counts.items():
+            jobs = []
+            with contextlib.suppress(ApiError):
+                jobs = (await client.get_json(f"/v1/requests/{request_id}"))["jobs"]
+            if sum(job["credit"] for job in jobs) != block_count * (len(BODY["prompt"]) + token_count - 1):
+                return False
+        spent_credit = (await client.get_json("/v1/balance"))["spent_credit"] - initial_credit
+        assert spent_credit == block_count * (token_counts.total() + len(token_counts) * (len(BODY["prompt"]) - 1))
+        return not (await client.get_json("/v1/audits"))["oldest_unresolved_s"]
+
+    async with ApiClient(cluster.description.api_urls[:1], cluster.description.admin_key) as client:
+        initial_credit = (await client.get_json("/v1/balance"))["spent_credit"]
+        streams = [asyncio.create_task(read_stream(client)) for _ in range(4)]
+        await wait_until(has_record)
+        streams += [asyncio.create_task(read_stream(client)) for _ in range(4)]  # These have no record.
+        await wait_until(lambda: len(token_counts) == len(streams))
+        os.kill(lost.pid, signal_number)
+        try:
+            await asyncio.gather(*streams)
+            await wait_until(is_paid_once)
+        finally:
+            if signal_number == signal.SIGSTOP:
+                os.kill(lost.pid, signal.SIGCONT)
+        await cluster.stop_node(lost)  # A woken scheduler first tries to write its own records.
+        assert await is_paid_once()
+    await cluster.registry.refresh()
+    assert not cluster.registry.witness_periods.rows and not cluster.registry.suspensions.rows
 
 
 async def test_streams_finish_at_their_scheduler_when_their_partition_moves(cluster):

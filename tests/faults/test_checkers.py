@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shardex.audit.rates import derive_rates
 from shardex.errors import InvalidInputError
-from shardex.ledger.request_id import compute_writer_id, create_request_id
+from shardex.ledger.request_id import create_request_id
 from shardex.ledger.views import JobState, JobView
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
@@ -120,28 +120,6 @@ def test_failed_request_pays_for_its_delivered_positions(correct_events, token_c
         "last": replace(correct_events["last"], members=[member], net_spent_credit=member.pending_credit),
     }
     assert list_failed_checks(changed_events.values()) == expected
-
-
-@pytest.mark.parametrize(
-    ("kind", "node_id", "credit", "expected"),
-    [
-        (FaultKind.KILL, "scheduler", 0, []),
-        (FaultKind.KILL, "scheduler", 4, ["P5"]),
-        (FaultKind.KILL, "other", 0, ["P5"]),
-        (FaultKind.RESTART, "scheduler", 0, ["P5"]),
-    ],
-)
-def test_only_its_schedulers_crash_leaves_a_forwarded_token_unpaid(correct_events, kind, node_id, credit, expected):
-    request_id = compute_writer_id("scheduler") + "0"
-    request = replace(correct_events["request 0"], request_id=request_id, jobs=None, has_error_response=True)
-    member = replace(HONEST, pending_credit=TOTAL_CREDIT + credit)
-    changed_events = correct_events | {
-        "fault": events.Fault(kind, Role.GATEWAY, node_id, request.sent_at_s, request.ended_at_s, api_url="elsewhere"),
-        "failed request": replace(request, token_ids=request.token_ids[:1]),
-        "failed lookup": events.RequestLookup(request_id, [replace(JOB, credit=credit)]),
-        "last": replace(correct_events["last"], members=[member], net_spent_credit=member.pending_credit),
-    }
-    assert [name for name in list_failed_checks(changed_events.values()) if name == "P5"] == expected
 
 
 @pytest.mark.parametrize(

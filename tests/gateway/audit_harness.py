@@ -13,6 +13,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from shardex.accounting.closes import Closes
+from shardex.accounting.history import History
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.service import Settlement
 from shardex.accounting.writer import LedgerWriter
@@ -26,6 +28,8 @@ from shardex.gateway.scheduler.auditing import auditor, claims
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.running.billing import Billing
+from shardex.gateway.scheduler.running.closer import Closer
+from shardex.gateway.streams.checkpoint import AttemptCheckpoint, Checkpoint
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling
@@ -78,6 +82,8 @@ class Gateway:
         self.writer = LedgerWriter(self.store, gateway_id, self._adopt_checks, self._drop_checks)
         with mock.patch.object(auditor, "Judges", return_value=harness.judges):
             self.auditor = auditor.Auditor(node, self.directory, self.writer)
+        self.closes = Closes(self.store, self.writer, History(self.store, harness.cooperative.create_archive_client()))
+        self.closer = Closer(self.closes, self.writer, self.auditor)
         self.pool = self.auditor._relay.gateways._pool
         self.pool.set_addresses = lambda _: None
         self.task = None
@@ -141,9 +147,19 @@ class Gateway:
 class Request:
     def __init__(self, gateway, billing, ticket):
         self.ticket = ticket
-        self.request_id = None
+        self.request_id = billing._request.request_id
         self._gateway = gateway
         self.billing = billing
+
+    def create_attempt(self, token_count):
+        async def read_edge(index, offset_bytes=0):
+            return harness.create_edge(index, token_count)[offset_bytes:] if index in (0, len(MEMBER_IDS)) else None
+
+        harness, ticket_id = self._gateway.harness, self.ticket.ticket_id
+        harness.token_counts[ticket_id].append(token_count)
+        edges = [harness.create_edge(index, token_count) for index in range(len(MEMBER_IDS) + 1)]
+        digests = [compute_digest(edge, ticket_id) for edge in edges]
+        return CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
 
     async def commit_record(
         self,
@@ -154,25 +170,26 @@ class Request:
         is_delivered=True,
         is_interim=False,
     ):
-        async def read_edge(index, offset_bytes=0):
-            return harness.create_edge(index, token_count)[offset_bytes:] if index in (0, len(MEMBER_IDS)) else None
-
-        harness, ticket_id = self._gateway.harness, self.ticket.ticket_id
-        harness.token_counts[ticket_id].append(token_count)
-        edges = [harness.create_edge(index, token_count) for index in range(len(MEMBER_IDS) + 1)]
-        digests = [compute_digest(edge, ticket_id) for edge in edges]
-        attempt = CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
+        attempt, ticket_id = self.create_attempt(token_count), self.ticket.ticket_id
         dispositions = [disposition if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
         with mock.patch.object(auditor, "select_check", side_effect=dispositions) as select_check:
             self.billing.update_attempt(attempt, is_running)
         self.min_rates = [call.args[2] for call in select_check.call_args_list]
         if not is_running:
             self._gateway.auditor.end_attempt(ticket_id)
-        record = await self.billing.commit_record(
-            token_count if is_delivered else 0, is_interim=is_running or is_interim
-        )
-        self.request_id = record.request_id
-        return record
+        return await self.billing.commit_record(token_count if is_delivered else 0, is_interim=is_running or is_interim)
+
+    async def close_stream(self, frontend, token_count, sent_count, drawn_ids=()):
+        """`frontend` has received `token_count` tokens, whose IDs are 0."""
+        harness, digests = self._gateway.harness, b"".join(self.create_attempt(token_count).edge_digests)
+        attempts = [AttemptCheckpoint(self.ticket, [0] * token_count, digests)]
+        process_id, manifest = self._gateway.writer.process_id, harness.model.manifest
+        checkpoint = Checkpoint(self.request_id, process_id, "requester", manifest, [0], 1000, attempts, sent_count)
+        with (
+            mock.patch.object(auditor, "compute_draw", lambda *job: job[-1] in drawn_ids),
+            mock.patch.object(auditor, "select_check", lambda is_drawn, *_: Disposition(is_drawn)),
+        ):
+            await frontend.closer.close_stream(harness.model, checkpoint)
 
 
 class Harness:
@@ -212,7 +229,8 @@ class Harness:
         await gateway.auditor.start()
         await gateway.writer.start()
         mirror = run_periodically(gateway.registry.refresh, 0.5)
-        gateway.task = asyncio.create_task(run_together(gateway.writer.run(), gateway.auditor.run(), mirror))
+        duties = gateway.writer.run(), gateway.auditor.run(), gateway.closes.run(), mirror
+        gateway.task = asyncio.create_task(run_together(*duties))
         self.cooperative.nodes.append(gateway)
         await asyncio.sleep(claims.UPDATE_INTERVAL_S / 2)  # It claims its members.
         return gateway

@@ -11,7 +11,7 @@ from tests.virtual_time import run_in_virtual_time
 @run_in_virtual_time
 async def test_api_opens_while_the_store_refuses_the_first_writes(monkeypatch):
     engine = mock.Mock(is_starting=True, unrecorded_count=0, start=asyncio.Event().wait)
-    engine.auditor.drain = mock.AsyncMock()
+    engine.auditor.drain, engine.closer.has_sealed_requests = mock.AsyncMock(), lambda: False
     run_api = mock.AsyncMock()
     monkeypatch.setattr(service, "Engine", lambda _: engine)
     monkeypatch.setattr(service, "run_api", run_api)
@@ -31,6 +31,7 @@ async def test_cancelled_gateway_waits_for_its_records_and_closes_its_log(monkey
         await wait_for_event(asyncio.Event(), 1.0)
 
     engine = mock.Mock(is_starting=False, unrecorded_count=1, start=mock.AsyncMock(), run=asyncio.Event().wait)
+    engine.closer.has_sealed_requests = lambda: False
     engine.writer.close, engine.auditor.drain, unrecorded_counts = close_writer, asyncio.Event().wait, []
     monkeypatch.setattr(service, "Engine", lambda _: engine)
     monkeypatch.setattr(service, "run_api", lambda *_: asyncio.Event().wait())

@@ -11,6 +11,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from shardex.chain.ticket import Ticket
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
@@ -43,6 +44,7 @@ class History:
     charged_count: int = 0
     delivered_count_at_charge: int = 0
     is_sent: asyncio.Future | None = None
+    closed_count: int = 0  # What the front end's own gateway was told to charge.
 
 
 class Output:
@@ -131,7 +133,8 @@ class Simulation:
         trust = mock.Mock(has_lease=True, is_service_revoked=lambda _: False, require=lambda _: None)
         node = mock.Mock(node_id="scheduler", trust=trust, **{"registry.get_manifest": lambda _: MANIFEST})
         engine = mock.Mock(generate=self._generate, create_request_id=lambda: "id", is_changing_owner=lambda _: False)
-        self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, False, lambda: 0.02)
+        engine.writer.process_id = b"process"
+        self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, self, False, lambda: 0.02)
         self.server._fair_share = mock.Mock()
 
     async def run(self):
@@ -145,6 +148,15 @@ class Simulation:
         for task in (*self.tasks, self.server._sweeper):
             assert not task.done() or task.cancelled(), task.exception()
             task.cancel()
+
+    async def close_stream(self, checkpoint):
+        """The edge digests of the simulation are the position count."""
+        for attempt, inputs in zip(checkpoint.attempts, checkpoint.list_inputs(), strict=True):
+            assert attempt.edge_digests == b"%d" % attempt.position_count
+            assert inputs[1:] == list(range(attempt.position_count - 1))
+        assert checkpoint.process_id == b"process" and checkpoint.sent_count <= checkpoint.attempts[-1].position_count
+        await asyncio.sleep(6)
+        self.histories[checkpoint.prompt_token_ids[0]].closed_count = checkpoint.sent_count
 
     async def _maintain_link(self):
         while True:
@@ -221,7 +233,9 @@ class Simulation:
                 if is_aborted.is_set() or generator.random() < 0.002:
                     raise UnavailableError("failed")
                 token_count += 1
-                if not sink.add_token(token_count - 1):
+                if token_count == 1 or generator.random() < 0.05:
+                    sink.start_attempt(Ticket(b"", "model", token_count, 0, Sampling(), [], [], []))
+                if not sink.add_token(token_count - 1, b"%d" % token_count):
                     break
             await sink.end_output(lambda: False)
             while sink.is_buffered and not sink.is_ready.is_set():
@@ -238,6 +252,8 @@ class Simulation:
         elif isinstance(result, RequestRecord):
             history.charged_count, history.is_sent = sink.output_count, sink.is_sent
         await asyncio.sleep(generator.expovariate(10))  # The commit.
+        if isinstance(result, ShardexError):
+            sink.report_failure(RequestRecord("id", "account", 0.0, []))
         return result
 
 
@@ -253,6 +269,7 @@ def check_history(history, is_link_restored):
     else:
         assert history.charged_count <= delivered_count == history.delivered_count_at_charge
         assert history.charged_count == delivered_count or not (is_link_restored or history.is_successful)
+        assert max(history.charged_count, history.closed_count) == delivered_count
 
 
 async def simulate_streams(seed, max_outage_s):

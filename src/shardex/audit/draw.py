@@ -39,6 +39,11 @@ def compute_draw(seed: bytes, ticket_id: bytes, block_index: int, member_id: str
     return int.from_bytes(digest) / (1 << 48)
 
 
+def compute_screen_rate(rates: AuditRates, min_rate: float) -> float:
+    """Return the probability that `select_check` returns SCREEN."""
+    return max(min_rate, rates.total_rate) - rates.replica_rate if rates.uses_screens else 0.0
+
+
 def select_check(draw: float, rates: AuditRates, min_rate: float = 0.0) -> Disposition:
     """Return the check that `draw` selects. `min_rate` adds checks; in screen mode, only screens."""
     if draw < rates.replica_rate:

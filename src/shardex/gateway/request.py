@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
+from shardex.chain.ticket import Ticket
 from shardex.errors import ShardexError
 from shardex.gateway.selector import TokenSelector
 from shardex.ledger.records import RequestRecord
@@ -56,8 +57,11 @@ class OutputSink(Protocol):
     is_ready: asyncio.Event | None  # While it is clear, a buffered output waits for the front end.
     is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection; None if unknown.
 
-    def add_token(self, token_id: int) -> bool:
-        """Return whether generation continues."""
+    def start_attempt(self, ticket: Ticket) -> None:
+        """The following tokens are those of `ticket`."""
+
+    def add_token(self, token_id: int, edge_digests: bytes = b"") -> bool:
+        """Return whether generation continues. `edge_digests` cover the token, unless a replica has replaced it."""
 
     def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
         """Return a future that is done once `sent_count` is final, or None if it is already. No token follows."""

@@ -58,7 +58,7 @@ async def _drain_engine(engine: Engine) -> None:
     """
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(FLUSH_TIMEOUT_S):
-            while engine.unrecorded_count:
+            while engine.unrecorded_count or engine.closer.has_sealed_requests():
                 await asyncio.sleep(_POLL_INTERVAL_S)
         async with asyncio.timeout(DRAIN_TIMEOUT_S):
             await engine.auditor.drain()
@@ -96,6 +96,7 @@ def _add_metrics(node: Node, engine: Engine) -> None:
     add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: engine.admission.mean_latency_s)
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
     add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.chains.failover_count)
+    add("closed_streams_total", "Streams that this gateway recorded for another.", lambda: engine.closer.closed_count)
     resumption = engine.chains.resumption
     add(
         "resumptions_total",

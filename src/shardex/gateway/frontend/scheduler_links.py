@@ -5,6 +5,7 @@
   after a pause reach no client.
 - Tokens are written only under a lease that each reply renews, because a scheduler that no longer hears this front end
   stops charging for them.
+- A stream that ends without its record is closed by this gateway, unless its scheduler confirms the record first.
 """
 
 import asyncio
@@ -43,14 +44,23 @@ CLOSE_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.02
 
 
+def _confirms_record(message: messages.StreamMessage) -> bool:
+    has_record = isinstance(message, messages.StreamResult) and message.record is not None
+    return has_record or isinstance(message, messages.StreamRecorded)
+
+
 class SchedulerLink:
-    def __init__(self, trust: TrustState, is_local: bool, get_tick_s: Callable[[], float]) -> None:
+    def __init__(
+        self, trust: TrustState, scheduler: LocalScheduler, is_local: bool, get_tick_s: Callable[[], float]
+    ) -> None:
         self.is_local = is_local
         self.streams: dict[int, TokenStream] = {}  # By stream ID.
         self.opened_count = 0
         # With the sequence number of the last heartbeat before each.
         self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
         self._trust = trust
+        self._scheduler = scheduler
+        self._closing_tasks: dict[int, asyncio.Task[None]] = {}  # By stream ID.
         self._get_tick_s = get_tick_s
         self._channel: Channel | None = None
         self._stream_ids = itertools.count(secrets.randbits(31) << 32)
@@ -95,6 +105,9 @@ class SchedulerLink:
         finally:
             sink.on_written = None
             del self.streams[stream_id]
+            if not self.is_local and (checkpoint := stream.get_checkpoint()):
+                self._closing_tasks[stream_id] = task = start_task(self._scheduler.close_stream(checkpoint))
+                task.add_done_callback(lambda _: self._closing_tasks.pop(stream_id))
 
     def send(self, message: Message) -> None:
         if self._channel:
@@ -123,15 +136,18 @@ class SchedulerLink:
             return
         self._silent_count = 0
         if isinstance(message, messages.Tokens):
-            for stream_id, token_ids in zip(message.stream_ids, message.token_id_lists, strict=True):
+            columns = message.stream_ids, message.token_id_lists, message.edge_digests
+            for stream_id, token_ids, edge_digests in zip(*columns, strict=True):
                 if stream := self.streams.get(stream_id):
-                    stream.add_tokens(token_ids)
+                    stream.add_tokens(token_ids, edge_digests)
         elif isinstance(message, messages.HeartbeatReply):
             self._handle_reply(message)
         elif stream := self.streams.get(message.stream_id):
             if isinstance(message, messages.StreamStarted):
                 self._renew_lease(stream.opened_at_s)
             stream.handle_message(message)
+        elif (task := self._closing_tasks.get(message.stream_id)) and _confirms_record(message):
+            task.cancel()
 
     def check_liveness(self) -> None:
         """Call this every HEARTBEAT_INTERVAL_S."""
@@ -181,9 +197,10 @@ class SchedulerLink:
 class SchedulerLinks:
     def __init__(self, node: Node, scheduler: LocalScheduler) -> None:
         self._node = node
+        self._scheduler = scheduler
         self._links: dict[str, SchedulerLink] = {}  # By gateway ID, without this one's.
         self._stop_error: UnavailableError | None = None
-        self._local = local = SchedulerLink(node.trust, True, self._get_tick_s)
+        self._local = local = SchedulerLink(node.trust, scheduler, True, self._get_tick_s)
         local.handle_connect(connect_in_memory(node.node_id, local.handle_message, scheduler.handle_message))
         self._tick_s = 0.0
         self._pool = ConnectionPool(node.endpoint, Role.GATEWAY, self._add_connection)
@@ -202,7 +219,7 @@ class SchedulerLinks:
         if gateway_id == self._node.node_id:
             return self._local
         if gateway_id not in self._links:
-            self._links[gateway_id] = SchedulerLink(self._node.trust, False, self._get_tick_s)
+            self._links[gateway_id] = SchedulerLink(self._node.trust, self._scheduler, False, self._get_tick_s)
         return self._links[gateway_id]
 
     def require_running(self) -> None:

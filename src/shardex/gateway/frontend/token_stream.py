@@ -10,6 +10,7 @@ from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.request import STALLED_COMMIT_DURATION_S, OversizedRequestError
 from shardex.gateway.streams import messages
+from shardex.gateway.streams.checkpoint import AttemptCheckpoint, Checkpoint
 from shardex.gateway.streams.messages import FailureKind
 from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, Event, FrontendState, StateMachine
 from shardex.ledger.records import RequestRecord
@@ -46,6 +47,8 @@ class TokenStream:
         self._ending: asyncio.Task[None] | None = None
         self._ready_at_s = self.opened_at_s
         self._discard_count = 0
+        self._request_id, self._process_id = "", b""
+        self._attempts: list[AttemptCheckpoint] = []  # Until the result has a record.
         self._is_validated = False
 
     async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
@@ -98,8 +101,28 @@ class TokenStream:
         self.sink.report_failure(None)
         self._set_result(error)
 
-    def add_tokens(self, token_ids: list[int]) -> None:
+    def get_checkpoint(self) -> Checkpoint | None:
+        """Return None unless `run` has ended with tokens that were sent, and that no record is known to pay."""
+        choice, attempts = self._choice, [attempt for attempt in self._attempts if attempt.token_ids]
+        if not (attempts and self.sink.sent_count):
+            return None
+        return Checkpoint(
+            self._request_id,
+            self._process_id,
+            choice.account_id,
+            choice.manifest,
+            choice.prompt_token_ids,
+            choice.max_tokens,
+            attempts,
+            self.sink.sent_count,
+        )
+
+    def add_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
         sink = self.sink
+        if self._attempts:
+            attempt = self._attempts[-1]
+            attempt.token_ids += token_ids
+            attempt.edge_digests = edge_digests
         if sink.is_stopped or not self._machine.accepts_event(Event.OUTPUT):
             return
         try:
@@ -116,7 +139,11 @@ class TokenStream:
             case messages.StreamResult() if machine.apply_event(Event.RESULT):
                 self._handle_result(message)
             case messages.StreamStarted() if machine.apply_event(Event.START):
+                self._request_id = message.request_id
                 self._on_request_id(message.request_id, True)
+            case messages.AttemptStarted():
+                self._process_id = message.process_id
+                self._attempts.append(AttemptCheckpoint(message.ticket))
             case messages.EndOutput() if machine.apply_event(Event.END):
                 self._ending = self._start_task(self._end_output(message.is_complete))
             case messages.AbortStream() if machine.apply_event(Event.ABORT):
@@ -142,6 +169,8 @@ class TokenStream:
 
     def _handle_result(self, result: messages.StreamResult) -> None:
         self._on_request_id(result.request_id, False)
+        if result.record:
+            self._attempts.clear()
         if result.failure is None:
             assert result.record
             self._set_result(result.record)

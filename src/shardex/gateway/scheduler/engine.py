@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 
+from shardex.accounting.closes import Closes
+from shardex.accounting.history import History
+from shardex.accounting.service import create_archive_client
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
@@ -17,10 +20,12 @@ from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.gateway.scheduler.running.chains import Chains
+from shardex.gateway.scheduler.running.closer import Closer
 from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.pricing import compute_max_credit
 from shardex.gateway.scheduler.running.slow_members import SWEEP_INTERVAL_S, SlowMemberMonitor
 from shardex.gateway.scheduler.running.watchdog import Watchdog
+from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
@@ -41,6 +46,9 @@ class Engine:
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
         self.writer = LedgerWriter(node.store, node.node_id, self._adopt_checks, self._drop_checks)
         self.auditor = Auditor(node, self.directory, self.writer)
+        history = History(node.store, create_archive_client(node.registry, node.endpoint, {}))
+        self._closes = Closes(node.store, self.writer, history)
+        self.closer = Closer(self._closes, self.writer, self.auditor)
         self._node = node
         self._router = Router(self.directory)
         edge_counts = self._router.inner_edge_counts
@@ -73,6 +81,7 @@ class Engine:
         )
         await run_together(
             self.writer.run(),
+            self._closes.run(),
             self.admission.run(),
             self.auditor.run(),
             Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
@@ -139,6 +148,9 @@ class Engine:
         if isinstance(result, ShardexError):
             raise result
         return result
+
+    async def close_stream(self, checkpoint: Checkpoint) -> None:
+        await self.closer.close_stream(self._get_model(checkpoint.manifest), checkpoint)
 
     def _admit_request(self, request: GenerationRequest) -> None:
         model = self._get_model(request.manifest)

@@ -6,6 +6,7 @@ from typing import Any, Protocol
 
 from shardex.errors import UnavailableError
 from shardex.gateway.prober import ServiceProber
+from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel
 from shardex.manifest.schema import VerifiedManifest
 from shardex.transport.messages import Message
@@ -39,7 +40,7 @@ def connect_in_memory(node_id: str, frontend_handler: MessageHandler, scheduler_
 
 
 class LocalScheduler(Protocol):
-    """Streams use only `handle_message`. The rest reports the scheduler's state, or stops it."""
+    """Streams use only `handle_message` and `close_stream`. The rest reports the scheduler's state, or stops it."""
 
     @property
     def open_count(self) -> int:
@@ -48,6 +49,9 @@ class LocalScheduler(Protocol):
     def handle_message(self, channel: Channel, message: Any) -> None: ...
 
     def create_request_id(self) -> str: ...
+
+    async def close_stream(self, checkpoint: Checkpoint) -> None:
+        """Pay for a stream of another scheduler, unless that does so itself. Cancel it once that is confirmed."""
 
     def is_ready(self) -> bool:
         """Return whether this gateway could serve a partition."""

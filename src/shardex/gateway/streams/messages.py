@@ -7,6 +7,7 @@ import enum
 import typing
 from typing import Protocol
 
+from shardex.chain.ticket import Ticket
 from shardex.ledger.records import RequestRecord
 from shardex.model.job import Sampling
 from shardex.model.selection import SelectedToken, SelectorOptions
@@ -111,9 +112,17 @@ class StreamStarted(StreamMessage):
     request_id: str
 
 
+class AttemptStarted(StreamMessage):
+    """It precedes the first token of each attempt, unless the output is buffered."""
+
+    process_id: bytes
+    ticket: Ticket
+
+
 class Tokens(Message):
     stream_ids: list[int]
     token_id_lists: list[list[int]]
+    edge_digests: list[bytes]  # Of each stream's last token. With its ticket, they suffice to write its receipts.
 
 
 class SelectedTokens(StreamMessage):
@@ -159,12 +168,16 @@ class FailureKind(enum.IntEnum):
 
 
 class StreamResult(StreamMessage):
-    """The last message. `record` is durable; after a failure, it is that of the sent tokens, if it is known."""
+    """The outcome. `record` is durable; after a failure, it is that of the sent tokens, if it is known."""
 
     request_id: str
     record: RequestRecord | None
     failure: Failure | None = None
     failure_kind: FailureKind = FailureKind.ORDINARY
+
+
+class StreamRecorded(StreamMessage):
+    """The final record is durable. It follows a result that preceded the record, as that of a cancellation does."""
 
 
 class HeartbeatReply(Message):
@@ -177,6 +190,6 @@ FrontendMessage = (
 ) | FrontendHeartbeat
 SchedulerMessage = (
     StreamStarted | Tokens | SelectedTokens | WithholdCalls | DiscardTokens | QueryProgress | QueryMask | EndOutput
-) | (AbortStream | StreamResult | HeartbeatReply)
+) | (AttemptStarted | AbortStream | StreamResult | StreamRecorded | HeartbeatReply)
 FRONTEND_MESSAGE_TYPES: tuple[type[Message], ...] = typing.get_args(FrontendMessage)
 SCHEDULER_MESSAGE_TYPES: tuple[type[Message], ...] = typing.get_args(SchedulerMessage)

@@ -3,7 +3,6 @@
 import collections
 from collections.abc import Iterator
 
-from shardex.ledger.request_id import compute_writer_id
 from shardex.ledger.views import JobState
 from shardex.testing.faults import history as events
 from shardex.testing.faults.history import History, LedgerSnapshot, MemberAccount, PaidJob, Request, RequestLookup
@@ -13,7 +12,6 @@ from shardex.trust.identity import Role
 MAX_UNRESOLVED_S = 30.0
 MAX_CONFIRMATION_DELAY_S = 5.0
 CACHED_POSITIONS_PER_PRICE = 10
-_CRASH_KINDS = (events.FaultKind.KILL, events.FaultKind.EMPTY_DISK, events.FaultKind.OLD_DISK)
 
 
 def check_credit(history: History) -> Iterator[str | None]:
@@ -82,24 +80,11 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterat
                 for cached_count in (request.cached_token_count, max_cached_count)
             )
             credit = sum(job.credit for job in lookup.jobs or [])
-            if credit > price or (is_exact and credit < min_price and not _has_lost_scheduler(request, history)):
+            if credit > price or (is_exact and credit < min_price):
                 yield f"{request.request_id} has credit={credit}, expected {price}"
             ranges = screen_fees.list_ranges(request) if credit and not lookup.is_subsidized else [(0, 0)]
             if not any(min_fee <= lookup.fee <= max_fee for min_fee, max_fee in ranges):
                 yield f"{request.request_id} has fee={lookup.fee}, expected one in the ranges {ranges}"
-
-
-def _has_lost_scheduler(request: Request, history: History) -> bool:
-    """Whether a forwarded stream was open when its scheduler crashed, which loses the tokens since its last record."""
-    return request.jobs is None and any(
-        fault.role == Role.GATEWAY
-        and fault.kind in _CRASH_KINDS
-        and fault.api_url != request.api_url
-        and request.request_id.startswith(compute_writer_id(fault.node_id))
-        and request.sent_at_s <= fault.ended_at_s
-        and fault.started_at_s <= request.ended_at_s
-        for fault in history.list_events(events.Fault)
-    )
 
 
 def _may_be_subsidized(request: Request, history: History) -> bool:

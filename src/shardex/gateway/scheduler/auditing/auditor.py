@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import dataclasses
 import functools
 import logging
@@ -11,10 +12,10 @@ from typing import Any, NamedTuple
 
 from shardex.accounting.standings import IDLE_TIMEOUT_S as STANDING_IDLE_TIMEOUT_S
 from shardex.accounting.writer import LedgerWriter
-from shardex.audit.draw import AuditEpoch, compute_draw, select_check
+from shardex.audit.draw import AuditEpoch, compute_draw, compute_screen_rate, select_check
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.probation import compute_probation_rate
-from shardex.audit.rates import DISPUTED_MEMBER_RATE
+from shardex.audit.rates import DISPUTED_MEMBER_RATE, AuditRates
 from shardex.chain.checks import SCREEN_SALT
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
@@ -26,6 +27,7 @@ from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.auditing.claims import Claims
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.judges import Judges
+from shardex.gateway.scheduler.auditing.lost_edges import LostEdges
 from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.releases import Releases
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
@@ -106,6 +108,7 @@ class Auditor:
         )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
+        self.lost_edges = LostEdges(node.registry, directory, self._relay, self._saved_edges, self._budgets)
         self._releases = Releases(directory, self._relay, node.registry, writer, self._saved_edges)
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
@@ -114,9 +117,7 @@ class Auditor:
         self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
         self._release_tasks: set[asyncio.Task[None]] = set()
         self._committing_route_count = 0  # Of those whose release waits only for durable resolutions.
-        self._deferred_members: collections.Counter[MemberState] = (
-            collections.Counter()
-        )  # Their check lacks its manifest.
+        self._deferred_members = collections.Counter[MemberState]()  # Their check lacks its manifest, or its record.
         node.registry.ownership.add_listener(self._handle_move)
 
     @property
@@ -182,7 +183,7 @@ class Auditor:
 
     def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False) -> list[Disposition]:
         """Return each block's disposition. The draw of a job that `is_running` says nothing about its final one."""
-        ticket, now_s = attempt.ticket, get_monotonic_s()
+        ticket = attempt.ticket
         state = self._attempts[ticket.ticket_id]
         computed_count = attempt.token_count - ticket.cached_token_count  # A reused prefix had its own draw.
         state.computed_credit = computed_count * attempt.model.manifest.content.credit_per_token
@@ -191,18 +192,35 @@ class Auditor:
         for index, member in enumerate(state.members):
             draw = compute_draw(state.epoch.seed, draw_id, index, member.member_id)
             rates = state.epoch.get_rates(ticket.manifest_id, index)
-            min_rate = compute_probation_rate(state.computed_credit, self._get_stake_credit(member, now_s), rates)
-            if member.is_disputed or member.witnessed_job_count:
-                min_rate = max(min_rate, DISPUTED_MEMBER_RATE)
+            min_rate = self._compute_min_rate(member, state.computed_credit, rates)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:
                 state.check_ids[index] = (ticket.ticket_id, index, member.member_id)
             if rates.uses_screens and not is_forced:
-                state.screen_rates[index] = max(min_rate, rates.total_rate) - rates.replica_rate
+                state.screen_rates[index] = compute_screen_rate(rates, min_rate)
             dispositions.append(disposition)
         if any(disposition.opens_check for disposition in dispositions):
             state.saving_task = start_task(self._saved_edges.save_attempt(attempt, state.saving_task))
         return dispositions
+
+    def draw_lost_job(self, receipt: Receipt, computed_credit: int) -> tuple[Disposition, float]:
+        """Return the final draw of a lost scheduler's job, and the probability that it is a screen.
+
+        It uses this gateway's seed, so the lost one's may be published at any time.
+        """
+        _, epoch = self._epochs.open_ticket()
+        self._epochs.close_ticket(epoch)
+        rates = epoch.get_rates(receipt.manifest_id, receipt.block_index)
+        min_rate = self._compute_min_rate(self._directory.get_member(receipt.member_id), computed_credit, rates)
+        disposition = select_check(compute_draw(epoch.seed, *get_check_id(receipt)), rates, min_rate)
+        if not disposition.opens_check and self._writer.get_open_check(get_check_id(receipt)):
+            disposition = Disposition.ESCALATION  # It replaces the provisional check that this gateway has adopted.
+        return disposition, compute_screen_rate(rates, min_rate)
+
+    async def claim_members(self, member_ids: list[str], stack: contextlib.ExitStack) -> None:
+        """Keep every scheduler from giving these members a job until `stack` is closed."""
+        stack.enter_context(self._defer_members(member_ids))
+        await self._claims.claim_members(each for each in member_ids if not self._claims.has_claim(each))
 
     def compute_screen_fee(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> int:
         """Return the expected pay for screens of `jobs`. Call before `start_checks`."""
@@ -242,6 +260,7 @@ class Auditor:
         tasks = [self._start_check(route, job, is_adopted=False) for job in owned_jobs]
         self._adopt_returned_checks(state)
         # Only a gateway that has owned every check of a ticket knows when none needs its edges. Otherwise they expire.
+        state.may_be_adopted |= jobs[0].is_running  # Its front end may still close it.
         if tasks and not state.may_be_adopted:
             self._release_tasks.add(task := start_task(self._release_after_checks(route, tasks)))
             task.add_done_callback(self._release_tasks.discard)
@@ -263,7 +282,7 @@ class Auditor:
         self._releases.release_immediately(ticket_id, members)
 
     def abandon_attempt(self, ticket_id: bytes) -> None:
-        """Forget an attempt whose last record may be in the ledger. Its edges stay, for the adopter of its checks."""
+        """Forget an attempt that another gateway may check, after an adoption or a close. Its edges stay."""
         state = self._attempts.pop(ticket_id)
         for index, check_id in state.check_ids.items():
             state.members[index].lag.resolve_check(check_id)
@@ -309,6 +328,10 @@ class Auditor:
             if (period := rows.get(member_id)) and not self._directory.get_member(member_id).witnessed_job_count:
                 await record_witnessed_jobs(self._node.registry, member_id, period)
 
+    def _compute_min_rate(self, member: MemberState, computed_credit: int, rates: AuditRates) -> float:
+        min_rate = compute_probation_rate(computed_credit, self._get_stake_credit(member, get_monotonic_s()), rates)
+        return max(min_rate, DISPUTED_MEMBER_RATE) if member.is_disputed or member.witnessed_job_count else min_rate
+
     def _get_stake_credit(self, member: MemberState, now_s: float) -> int:
         """Return a lower bound. The ledger's standing is seconds old, and the member's newer jobs all ran here."""
         return max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
@@ -336,7 +359,8 @@ class Auditor:
             self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
 
     async def _prepare_adoption(self, checks: list[OpenCheck]) -> None:
-        await self._claims.claim_checks(checks)
+        jobs = (check.job for check in checks if check.job.disposition.opens_check)
+        await self._claims.claim_members(job.signed_receipt.receipt.member_id for job in jobs)
         if any(check.job.signed_receipt.receipt.ticket_id in self._attempts for check in checks):
             await refresh_suspensions(self._node.registry)  # For `_has_suspensions`.
 
@@ -361,17 +385,23 @@ class Auditor:
         self._adoption_tasks.add(task := start_task(coroutine))
         task.add_done_callback(self._adoption_tasks.discard)
 
-    async def _adopt_after_refresh(self, checks: list[OpenCheck]) -> None:
-        members = [self._directory.get_member(check.job.signed_receipt.receipt.member_id) for check in checks]
+    @contextlib.contextmanager
+    def _defer_members(self, member_ids: list[str]) -> Iterator[None]:
+        """Fill the windows of members whose checks cannot start yet."""
+        members, pause_id = list(map(self._directory.get_member, member_ids)), object()
         self._deferred_members.update(members)
         for member in members:
-            member.lag.block_until_resolved(id(checks))
+            member.lag.block_until_resolved(pause_id)
         try:
-            await retry_until_available(self._node.registry.manifests.refresh)
+            yield
         finally:
             self._deferred_members -= collections.Counter(members)
             for member in members:
-                member.lag.resolve_check(id(checks))
+                member.lag.resolve_check(pause_id)
+
+    async def _adopt_after_refresh(self, checks: list[OpenCheck]) -> None:
+        with self._defer_members([check.job.signed_receipt.receipt.member_id for check in checks]):
+            await retry_until_available(self._node.registry.manifests.refresh)
         if self._node.registry.get_manifest(checks[0].job.signed_receipt.receipt.manifest_id):
             self.adopt_checks(checks)
         else:

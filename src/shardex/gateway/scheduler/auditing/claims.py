@@ -28,7 +28,6 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.ledger.batch import OpenCheck
 from shardex.registry.registry import Registry
 from shardex.store.interface import Selector
 from shardex.store.table import Table, mirror_tables
@@ -101,10 +100,12 @@ class Claims:
         self._is_mirror_stale = True
         self._apply_own_row()
 
-    async def claim_checks(self, checks: list[OpenCheck]) -> None:
-        """Durably claim the members of `checks`, which the writer is about to adopt."""
-        jobs = [check.job for check in checks if check.job.disposition.opens_check]
-        if keys := {_compute_key(job.signed_receipt.receipt.member_id) for job in jobs}:
+    def has_claim(self, member_id: str) -> bool:
+        return not self._is_mirror_stale and _compute_key(member_id) in self._get_own_row().exclusive_keys
+
+    async def claim_members(self, member_ids: Iterable[str]) -> None:
+        """Durably claim the members of checks that the writer is about to adopt, or to open with a close."""
+        if keys := set(map(_compute_key, member_ids)):
             async with self._write_lock:
                 await self._table.refresh()
                 row = self._get_own_row()

@@ -104,12 +104,12 @@ class Attempt:
         # Called when steps for the first block are ready. A replacement may delay `send_steps`, to form a batch.
         self.on_ready: Callable[[Attempt], None] = Attempt.send_steps
         self.branch = 0
+        self.edge_digests = b""  # Of the committed positions, concatenated.
         # A block whose inadmissible output ended the attempt, and the positions up to that output.
         self.rejected_job: tuple[int, CommittedAttempt] | None = None
         self._outbox = outbox
         self._handle_token = handle_token
         self._ready_steps: list[Step] = []
-        self._edge_digests = b""  # Of the committed positions.
         self._hashers: dict[int, Hasher] = {
             index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
         }
@@ -168,7 +168,7 @@ class Attempt:
     def get_committed(self) -> CommittedAttempt:
         read_edge = functools.partial(self._copies.read_edge, self.committed_count)
         return CommittedAttempt(
-            self.model, self.ticket, self.committed_count, split_digests(self._edge_digests), read_edge
+            self.model, self.ticket, self.committed_count, split_digests(self.edge_digests), read_edge
         )
 
     def end(self, error: ShardexError | None) -> None:
@@ -341,7 +341,7 @@ class Attempt:
         if token_id >= self.model.manifest.content.architecture.vocabulary_size:
             raise ProtocolError(f"token_id={token_id} is outside the vocabulary")
         self._hashers[edge_index].update(step.payload)
-        self._edge_digests = self._verify_commitments(edge_index, step, token_count)
+        self.edge_digests = self._verify_commitments(edge_index, step, token_count)
         self._copies.append_payload(edge_index, step.payload)
         self.committed_count = token_count
         self._release_token(token_id, row)

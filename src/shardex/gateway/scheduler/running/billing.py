@@ -190,12 +190,10 @@ class Billing:
         for ticket_id, entry in self._entries.items():
             if entry.has_started_checks:
                 continue
-            if self._is_commit_unknown:
-                self._auditor.abandon_attempt(ticket_id)
-            elif attempt := entry.recorded_attempt:
+            if (attempt := entry.recorded_attempt) and not self._is_commit_unknown:
                 self._auditor.start_checks(attempt, entry.recorded_jobs)
             else:
-                self._auditor.discard_attempt(ticket_id)
+                self._auditor.abandon_attempt(ticket_id)
         self._entries.clear()
 
 

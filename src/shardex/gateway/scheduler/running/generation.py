@@ -307,7 +307,9 @@ class Generation:
             self._on_token()
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
-        return self._sink.add_token(token_id)
+        if attempt.is_first_token:
+            self._sink.start_attempt(attempt.ticket)
+        return self._sink.add_token(token_id, attempt.edge_digests)
 
     def _record_latency(self, attempt: Attempt, latency_s: float) -> None:
         interval_s = attempt.ticket.batch_interval_s

@@ -19,6 +19,7 @@ from shardex.gateway.scheduler.serving.sink import MessageSink
 from shardex.gateway.scheduler.serving.status import SchedulerStatus
 from shardex.gateway.selector import TokenSelector
 from shardex.gateway.streams import messages
+from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel, FailureKind
 from shardex.gateway.streams.states import SchedulerState
 from shardex.ledger.records import RequestRecord
@@ -46,12 +47,15 @@ class _Frontend:
         self.silent_sweep_count = 0
         self._server = server
         self._pending_tokens: dict[int, list[int]] = {}  # By stream ID.
+        self._pending_digests: dict[int, bytes] = {}  # It has the same keys, in the same order.
         self._flush_handle: asyncio.Handle | None = None
 
-    def add_token(self, stream_id: int, token_id: int, is_urgent: bool) -> None:
+    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None:
         if is_urgent:
-            self.channel.send(messages.Tokens([stream_id], [[token_id]]))
-        elif token_ids := self._pending_tokens.get(stream_id):
+            self.channel.send(messages.Tokens([stream_id], [[token_id]], [edge_digests]))
+            return
+        self._pending_digests[stream_id] = edge_digests
+        if token_ids := self._pending_tokens.get(stream_id):
             token_ids.append(token_id)
         else:
             self._pending_tokens[stream_id] = [token_id]
@@ -61,14 +65,16 @@ class _Frontend:
 
     def send(self, message: messages.StreamMessage) -> bool:
         if token_ids := self._pending_tokens.pop(message.stream_id, None):
-            self.channel.send(messages.Tokens([message.stream_id], [token_ids]))
+            edge_digests = self._pending_digests.pop(message.stream_id)
+            self.channel.send(messages.Tokens([message.stream_id], [token_ids], [edge_digests]))
         self.channel.send(message)
         return not self.channel.is_closed
 
     def _flush(self) -> None:
         pending, self._pending_tokens, self._flush_handle = self._pending_tokens, {}, None
+        digests, self._pending_digests = self._pending_digests, {}
         if pending:
-            self.channel.send(messages.Tokens(list(pending), list(pending.values())))
+            self.channel.send(messages.Tokens(list(pending), list(pending.values()), list(digests.values())))
 
 
 class StreamServer(SchedulerStatus):
@@ -78,6 +84,7 @@ class StreamServer(SchedulerStatus):
         super().__init__(node, engine)
         self.open_count = 0
         self._frontends: dict[Channel, _Frontend] = {}
+        self._process_id = engine.writer.process_id
         self._fair_share = FairShare()
         self._is_refusing_remote_streams = False
         self._sweeper = start_task(run_periodically(self._sweep_frontends, SWEEP_INTERVAL_S))
@@ -107,6 +114,9 @@ class StreamServer(SchedulerStatus):
         if frontend := self._frontends.get(channel):
             for sink in frontend.sinks.values():
                 sink.handle_disconnect()
+
+    async def close_stream(self, checkpoint: Checkpoint) -> None:
+        await self._engine.close_stream(checkpoint)
 
     def require_capacity(self, manifest_id: str, account_id: str) -> None:
         try:
@@ -155,7 +165,8 @@ class StreamServer(SchedulerStatus):
         return next((each for each in owners if each.channel.peer_id == peer_id), None)
 
     def _open_stream(self, frontend: _Frontend, opening: messages.OpenStream) -> None:
-        frontend.sinks[opening.stream_id] = sink = MessageSink(opening, self.create_request_id(), frontend)
+        sink = MessageSink(opening, self.create_request_id(), self._process_id, frontend)
+        frontend.sinks[opening.stream_id] = sink
         self.open_count += 1
         peer_id = frontend.channel.peer_id
         if self._node.trust.is_service_revoked(peer_id):

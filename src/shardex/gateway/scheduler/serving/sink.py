@@ -11,6 +11,7 @@ import itertools
 from collections.abc import Callable
 from typing import Protocol
 
+from shardex.chain.ticket import Ticket
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.states import SCHEDULER_TRANSITIONS, Event, SchedulerState, StateMachine
@@ -23,7 +24,7 @@ _PROGRESS_QUERY_ID = 0
 
 
 class Outbox(Protocol):
-    def add_token(self, stream_id: int, token_id: int, is_urgent: bool) -> None: ...
+    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None: ...
 
     def send(self, message: messages.StreamMessage) -> bool:
         """Send `message` after its stream's tokens. Return False if it certainly does not arrive."""
@@ -32,7 +33,7 @@ class Outbox(Protocol):
 class MessageSink:
     """The `OutputSink` of one generation. It also gets the masks of a grammar, which need the front end's tokenizer."""
 
-    def __init__(self, opening: messages.OpenStream, request_id: str, outbox: Outbox) -> None:
+    def __init__(self, opening: messages.OpenStream, request_id: str, process_id: bytes, outbox: Outbox) -> None:
         loop = asyncio.get_running_loop()
         self.machine = StateMachine(SCHEDULER_TRANSITIONS, SchedulerState.GENERATING)
         self.stream_id = opening.stream_id
@@ -45,6 +46,7 @@ class MessageSink:
         self.on_end: Callable[[], None] | None = None
         self.cancel_generation: Callable[[], object] | None = None
         self.request_id = request_id
+        self._process_id = process_id
         self._outbox = outbox
         self._prompt_token_count = len(opening.prompt_token_ids)
         self._stop_token_ids = frozenset(opening.stop_token_ids)
@@ -60,7 +62,11 @@ class MessageSink:
     def report_start(self) -> None:
         self._send(Event.START, messages.StreamStarted(self.stream_id, self.request_id))
 
-    def add_token(self, token_id: int) -> bool:
+    def start_attempt(self, ticket: Ticket) -> None:
+        if not self.is_buffered:
+            self._send(Event.OUTPUT, messages.AttemptStarted(self.stream_id, self._process_id, ticket))
+
+    def add_token(self, token_id: int, edge_digests: bytes = b"") -> bool:
         if not (self._may_withhold_tokens or self.is_buffered):
             self.released_count += 1
         if self._is_stopped:
@@ -74,7 +80,9 @@ class MessageSink:
         if self.selected_tokens is not None and not self.is_buffered:
             position = self._prompt_token_count + self._token_count
             self._outbox.send(messages.SelectedTokens(self.stream_id, {position: self.selected_tokens[position]}))
-        self._outbox.add_token(self.stream_id, token_id, not self._token_count)
+        self._outbox.add_token(
+            self.stream_id, token_id, b"" if self.is_buffered else edge_digests, not self._token_count
+        )
         self._token_count += 1
         if self._token_count - self._written_count >= MAX_UNSENT_TOKEN_COUNT and not self.is_buffered:
             self.abort(UnavailableError(f"the client has not read the last {MAX_UNSENT_TOKEN_COUNT} tokens"))
@@ -129,6 +137,8 @@ class MessageSink:
 
     def report_failure(self, record: RequestRecord | None) -> None:
         self._failure_record = record
+        if record and not self.machine.accepts_event(Event.RESULT):
+            self._outbox.send(messages.StreamRecorded(self.stream_id))
 
     def report_result(self, result: RequestRecord | ShardexError, kind: messages.FailureKind) -> None:
         if isinstance(result, RequestRecord):

@@ -1,0 +1,140 @@
+"""Prices, draws and records the streams that this gateway's front end delivered for a lost scheduler.
+
+`accounting.closes` makes this gateway the only writer of such a request, and `ledger.closing` builds its record.
+
+The lost scheduler had the only trusted copies of the outer edges. The first edge is the checkpoint's token IDs. Only
+the last member has the last edge, and could excuse its own job by withholding it. So if that job is drawn, the close
+adds nothing to its credit, and a second close does once this gateway has saved the edge.
+"""
+
+import array
+import contextlib
+import functools
+import math
+import time
+
+from shardex.accounting.closes import Close, Closes
+from shardex.accounting.writer import LedgerWriter
+from shardex.chain.commitments import split_digests
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.scheduler.auditing.auditor import Auditor
+from shardex.gateway.scheduler.committed import CommittedAttempt, Model
+from shardex.gateway.scheduler.running.pricing import (
+    compute_max_credit,
+    compute_screen_credit,
+    get_cached_token_count,
+    price_attempts,
+)
+from shardex.gateway.streams.checkpoint import Checkpoint
+from shardex.ledger.closing import DeliveredAttempt, create_close
+from shardex.ledger.receipt import Receipt
+from shardex.ledger.records import Disposition, RequestRecord
+from shardex.ledger.segment import LoggedRequest
+
+
+class Closer:
+    def __init__(self, closes: Closes, writer: LedgerWriter, auditor: Auditor) -> None:
+        self.closed_count = 0
+        self._closes = closes
+        self._writer = writer
+        self._auditor = auditor
+        self._unwritten: set[Close] = set()
+
+    def has_sealed_requests(self) -> bool:
+        """Return whether a request has no final record, and only this gateway may write one."""
+        return any(close.may_be_sealed for close in self._unwritten)
+
+    async def close_stream(self, model: Model, checkpoint: Checkpoint) -> None:
+        """Return once the delivered positions are paid, by any gateway, or the close has expired."""
+        close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id)
+        stream = _LostStream(model, checkpoint, self._writer, self._auditor)
+        self._unwritten.add(close)
+        try:
+            with stream.claims:
+                record = await self._closes.write_close(close, stream.create_record)
+            self.closed_count += record is not None
+        finally:
+            self._unwritten.remove(close)
+        for ticket_id, receipts in list(stream.unsaved_routes.items()):
+            if await self._auditor.lost_edges.save_last_edge(model, receipts, close.expiry_s):
+                del stream.unsaved_routes[ticket_id]
+                await self._closes.write_close(close, stream.create_record)
+
+
+class _LostStream:
+    def __init__(self, model: Model, checkpoint: Checkpoint, writer: LedgerWriter, auditor: Auditor) -> None:
+        self.unsaved_routes: dict[bytes, list[Receipt]] = {}  # By ticket ID, if the last job is drawn.
+        self.claims = contextlib.ExitStack()  # On the drawn members, until their checks start.
+        self._model = model
+        self._checkpoint = checkpoint
+        self._writer = writer
+        self._auditor = auditor
+        self._request = GenerationRequest(
+            checkpoint.request_id,
+            checkpoint.account_id,
+            checkpoint.manifest,
+            checkpoint.prompt_token_ids,
+            checkpoint.max_tokens,
+            checkpoint.attempts[0].ticket.sampling,
+        )
+        self._attempts = {
+            each.ticket.ticket_id: CommittedAttempt(
+                model,
+                each.ticket,
+                each.position_count,
+                split_digests(each.edge_digests),
+                functools.partial(self._read_edge, index),
+            )
+            for index, each in enumerate(checkpoint.attempts)
+        }
+
+    async def create_record(self, previous: LoggedRequest | None) -> RequestRecord | None:
+        request, attempts = self._request, list(self._attempts.values())
+        if previous is None or previous.record.is_interim:  # A draw depends on the member's stake.
+            await self._writer.load_standings({each for attempt in attempts for each in attempt.ticket.member_ids})
+        delivered = []
+        for attempt, credit in zip(
+            attempts, price_attempts(request, attempts, self._checkpoint.sent_count), strict=True
+        ):
+            receipts = list(map(attempt.create_receipt, range(self._model.layout.block_count)))
+            last_credit = 0 if attempt.ticket.ticket_id in self.unsaved_routes else credit
+            delivered.append(DeliveredAttempt(receipts, [*[credit] * (len(receipts) - 1), last_credit]))
+        record = create_close(request.request_id, request.account_id, previous, delivered, self._draw_jobs, time.time())
+        if record and not record.final_revision:
+            record.cached_token_count = get_cached_token_count(request, attempts)
+            record.fee = self._compute_screen_fee(record) if self._auditor.charges_screens else 0
+            await self._prepare_checks(record)
+        return record
+
+    def _draw_jobs(self, receipts: list[Receipt]) -> list[Disposition]:
+        return [self._draw_job(receipt)[0] for receipt in receipts]
+
+    def _draw_job(self, receipt: Receipt) -> tuple[Disposition, float]:
+        attempt = self._attempts.get(receipt.ticket_id)
+        computed_count = receipt.token_count - (attempt.ticket.cached_token_count if attempt else 0)
+        return self._auditor.draw_lost_job(receipt, computed_count * self._model.manifest.content.credit_per_token)
+
+    def _compute_screen_fee(self, record: RequestRecord) -> int:
+        """An interim record has no fee, so this covers the attempts that ended earlier too."""
+        price = self._model.manifest.content.credit_per_token
+        fees = (
+            self._draw_job(job.signed_receipt.receipt)[1] * compute_screen_credit(job, price) for job in record.jobs
+        )
+        return min(math.ceil(sum(fees)), compute_max_credit(self._request))
+
+    async def _prepare_checks(self, record: RequestRecord) -> None:
+        drawn_jobs = [job for job in record.jobs if job.has_new_draw and job.disposition.opens_check]
+        receipts = [job.signed_receipt.receipt for job in drawn_jobs]
+        for job, receipt in zip(drawn_jobs, receipts, strict=True):
+            if receipt.block_index == self._model.layout.block_count - 1:
+                job.credit = job.prior_credit or 0
+                route = (each.signed_receipt.receipt for each in record.jobs)
+                self.unsaved_routes[receipt.ticket_id] = [each for each in route if each.ticket_id == receipt.ticket_id]
+        for ticket_id in self._attempts.keys() & {receipt.ticket_id for receipt in receipts}:
+            await self._auditor.lost_edges.save_first_edge(self._attempts[ticket_id])
+        await self._auditor.claim_members([receipt.member_id for receipt in receipts], self.claims)
+
+    async def _read_edge(self, attempt_index: int, edge_index: int, offset_bytes: int = 0) -> bytes | None:
+        if edge_index:
+            return None
+        return array.array("I", self._checkpoint.list_inputs()[attempt_index]).tobytes()[offset_bytes:]

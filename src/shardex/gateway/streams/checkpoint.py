@@ -1,0 +1,37 @@
+"""What a front end keeps of a stream, so that its own gateway can close it if the scheduler does not."""
+
+import dataclasses
+
+from shardex.chain.ticket import Ticket
+from shardex.manifest.schema import VerifiedManifest
+
+
+@dataclasses.dataclass(slots=True)
+class AttemptCheckpoint:
+    ticket: Ticket
+    token_ids: list[int] = dataclasses.field(default_factory=list)  # Those of this attempt that were received.
+    edge_digests: bytes = b""  # Concatenated. Every member committed to them when the last token was released.
+
+    @property
+    def position_count(self) -> int:
+        return self.ticket.prompt_token_count + len(self.token_ids) - 1
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Checkpoint:
+    request_id: str
+    process_id: bytes  # Of the scheduler's ledger writer.
+    account_id: str
+    manifest: VerifiedManifest
+    prompt_token_ids: list[int]
+    max_tokens: int
+    attempts: list[AttemptCheckpoint]  # Each has a token.
+    sent_count: int  # It is final.
+
+    def list_inputs(self) -> list[list[int]]:
+        """Return the token IDs on each attempt's first edge. An attempt may discard tokens of those before it."""
+        token_ids, inputs = self.prompt_token_ids, []
+        for attempt in self.attempts:
+            token_ids = token_ids[: attempt.ticket.prompt_token_count] + attempt.token_ids
+            inputs.append(token_ids[:-1])
+        return inputs

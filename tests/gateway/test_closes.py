@@ -1,0 +1,177 @@
+"""A front end's gateway closes the streams of a lost scheduler. `test_close_schedules` covers races in the ledger."""
+
+import asyncio
+
+import pytest
+
+from shardex.accounting import layout
+from shardex.accounting.closes import CLOSE_TIMEOUT_S
+from shardex.accounting.seals import SealedRequestError
+from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
+from shardex.ledger.records import Outcome
+from tests.gateway.audit_harness import MEMBER_IDS, simulate
+
+LAST_EDGE_INDEX = len(MEMBER_IDS)
+
+
+async def start_stream(harness, gateway, drawn_ids=()):
+    """Return the front end's gateway, and a request whose interim record pays 10 positions."""
+    frontend, request = await harness.start_gateway("frontend"), await gateway.open_request()
+    await harness.register_gateways()
+    await request.commit_record(10, drawn_ids, is_running=True)
+    return frontend, request
+
+
+async def list_credits(harness, request):
+    """Also require that the requester paid exactly that."""
+    reader = harness.cooperative.reader
+    credits = [job.credit for job in (await reader.get_request(request.request_id)).jobs]
+    assert (await reader.get_balance("requester")).spent_credit == sum(credits)
+    return credits
+
+
+@simulate
+async def test_close_pays_what_was_delivered_and_checks_what_was_received(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "ab")
+    await asyncio.sleep(5)
+    assert await list_credits(harness, request) == [25] * 4
+    assert sorted(harness.judged_jobs) == [("a", 30), ("b", 30)]
+    assert await harness.count_held_checks() == [0] * 4 and not frontend.list_paused_ids()
+    assert (await harness.cooperative.reader.get_audit_totals()).job_count == 4
+
+
+@simulate
+async def test_stream_without_a_record_is_closed_after_a_restart(harness, gateway):
+    frontend, request = await harness.start_gateway("frontend"), await gateway.open_request()
+    gateway.kill()
+    await harness.start_gateway()
+    await request.close_stream(frontend, 3, 2)
+    await request.close_stream(frontend, 3, 2)  # Its seal names the first one, so it expires.
+    assert await list_credits(harness, request) == [2] * 4
+
+
+@simulate
+async def test_member_that_skipped_work_after_the_last_record_is_convicted(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    harness.members[0].is_wrong = True
+    harness.members[0].withheld_indices.add(0)  # The checkpoint has that edge.
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "a")
+    await asyncio.sleep(10)
+    assert await harness.list_ids("convictions") == ["a"]
+    assert (await harness.cooperative.reader.get_balance("requester")).refunded_credit == 25
+    assert [each.request_id for each in await harness.cooperative.reader.list_tainted_requests("a")] == [
+        request.request_id
+    ]
+
+
+@simulate
+async def test_drawn_member_gets_no_job_from_another_scheduler_until_its_verdict(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    frontend, request = await start_stream(harness, gateway)
+    harness.verdict_delay_s = 20
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "b")
+    for _ in range(15):
+        await asyncio.sleep(1)
+        assert "b" in successor.list_paused_ids()
+    assert successor.list_paused_ids() == ["b"]
+    await asyncio.sleep(10)
+    assert not successor.list_paused_ids()
+
+
+@simulate
+async def test_last_member_that_withholds_its_edge_earns_only_its_last_record(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    harness.withhold_edge(LAST_EDGE_INDEX)
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "d")
+    assert await list_credits(harness, request) == [25, 25, 25, 10]
+    assert await harness.list_ids("witness_periods") == ["d"]
+
+
+@simulate
+async def test_last_member_that_restarts_with_its_scheduler_is_paid_and_checked(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    harness.arriving_ids.add("d")
+    gateway.kill()
+    closing = asyncio.create_task(request.close_stream(frontend, 30, 25, "d"))
+    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S / 2)
+    assert await list_credits(harness, request) == [25, 25, 25, 10]
+    frontend.connect_members("d")
+    await closing
+    harness.withhold_edge(LAST_EDGE_INDEX)  # The front end has saved it.
+    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S)
+    assert await list_credits(harness, request) == [25] * 4
+    assert harness.judged_jobs == [("d", 30)] and not await harness.list_ids("witness_periods")
+
+
+@simulate
+async def test_final_check_replaces_the_provisional_one_that_the_front_end_adopted(harness, gateway):
+    frontend, request = await start_stream(harness, gateway, "b")
+    harness.verdict_delay_s = 20
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25)
+    assert await harness.count_held_checks() == [0, 1, 0, 0]
+    await asyncio.sleep(30)
+    assert harness.judged_jobs == [("b", 30)] and await harness.count_held_checks() == [0] * 4
+
+
+@simulate
+async def test_final_check_ends_the_suspensions_of_the_provisional_one(harness, gateway):
+    frontend, request = await start_stream(harness, gateway, "b")
+    harness.members[2].is_wrong = True
+    harness.withhold_edge(2)
+    gateway.kill()
+    await asyncio.sleep(20)
+    assert await harness.list_unresolved_ids() == ["b", "c"]
+    await request.close_stream(frontend, 30, 25)
+    harness.members[1].withheld_indices.clear()
+    await asyncio.sleep(60)
+    assert await harness.list_ids("convictions") == ["c"] and not await harness.list_unresolved_ids()
+
+
+@simulate
+async def test_woken_scheduler_writes_no_record_and_releases_no_edge(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    unrecorded = await gateway.open_request()
+    gateway.store.is_partitioned = True
+    commits = asyncio.gather(*(each.commit_record(40, "") for each in (request, unrecorded)), return_exceptions=True)
+    await request.close_stream(frontend, 30, 25)
+    await unrecorded.close_stream(frontend, 5, 5)
+    gateway.store.is_partitioned = False
+    assert [type(error) for error in await commits] == [SealedRequestError] * 2
+    with pytest.raises(SealedRequestError):
+        await request.billing.commit_record(40, is_interim=False)
+    request.billing.close()
+    unrecorded.billing.close()
+    await asyncio.sleep(30)
+    assert (await harness.cooperative.reader.get_balance("requester")).spent_credit == 4 * (25 + 5)
+    assert not any(member.released_ids for member in harness.members) and not gateway.list_paused_ids()
+
+
+@simulate
+async def test_close_only_raises_the_credit_of_a_running_schedulers_final_record(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    closing = asyncio.create_task(request.close_stream(frontend, 30, 25, "abcd"))
+    await asyncio.sleep(20)
+    assert not harness.cooperative.memory.count_keys(layout.SEAL_PREFIX)
+    request.billing.update_attempt(request.create_attempt(35), is_running=False)
+    await request.billing.commit_record(20, is_interim=False)
+    await closing
+    assert await list_credits(harness, request) == [25] * 4
+    assert not frontend.auditor._checker.outcome_counts[Outcome.PASSED]
+
+
+@simulate
+async def test_close_expires_while_the_store_is_unreachable(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    gateway.kill()
+    frontend.store.is_partitioned = True
+    async with asyncio.timeout(CLOSE_TIMEOUT_S + 10):
+        await request.close_stream(frontend, 30, 25)
+    frontend.store.is_partitioned = False
+    await asyncio.sleep(30)
+    assert await list_credits(harness, request) == [10] * 4
