@@ -103,11 +103,11 @@ def search_later_rows(
 def measure_norm_errors(block: Block, job: JobInput, run_count: int = 1) -> Array:
     """Return each position's largest error of a norm in noisy runs, which the judge compares with MAX_NORM_ERROR."""
     states, drift = block.embed_input(job.payload), Drift(1e-6, job.payload)
-    sketches = conditioning.NormSketches(b"", len(states))
-    block.compute_reference(states, np.matmul, on_norm=sketches.record_reference)
+    trace = conditioning.ReferenceTrace(b"", len(states))
+    block.compute_reference(states, np.matmul, observer=trace)
     for _ in range(run_count):
-        block.compute_reference(states, NoisyMatmul(drift, 0), on_norm=sketches.create_observer())
-    return sketches.errors
+        block.compute_reference(states, NoisyMatmul(drift, 0), observer=trace.create_observer())
+    return trace.errors
 
 
 def search_claims(

@@ -10,7 +10,7 @@ from huggingface_hub import snapshot_download
 from benchmarks.tolerance.cancellation import create_block, judge_claims
 from benchmarks.tolerance.honest import measure_family
 from benchmarks.tolerance.inputs import FAMILIES, Model
-from shardex.audit import judge
+from shardex.audit import conditioning, judge
 from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
 
@@ -55,6 +55,18 @@ def test_framing_by_a_state_that_cancels(smollm2):
     results = judge_claims(block, claims)
     assert results["production_conviction_count"] == 0 < results["no_norm_test_conviction_count"]
     assert all(verdict.has_unverified_token for verdict in judge.judge_jobs(block, claims))  # The sender is checked.
+
+
+@pytest.mark.parametrize("kv_dtype", ["int16", "float32"])
+def test_framing_by_a_softmax_threshold(smollm2, monkeypatch, kv_dtype):
+    """The files hold jobs from `python -m benchmarks.tolerance.thresholds MODEL --seeds 1 --kv-dtype DTYPE`."""
+    content = Path(__file__).with_name(f"softmax-threshold-{kv_dtype}.msgpack").read_bytes()
+    claims = msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]])
+    monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype(kv_dtype))
+    block = create_block(smollm2, 4)
+    assert all(verdict.has_unverified_token and not verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
+    monkeypatch.setattr(conditioning, "SCORE_ERROR_WEIGHT", 0)
+    assert any(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
 
 
 @pytest.mark.parametrize("block_index", [0, 1])

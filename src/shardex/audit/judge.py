@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from blake3 import blake3
 
-from shardex.audit.conditioning import SKETCH_SIZE, NormSketches
+from shardex.audit.conditioning import SKETCH_SIZE, ReferenceTrace
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim, read_routing_claim
 from shardex.audit.score import compute_token_scores
@@ -121,6 +121,9 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
         architecture.head_count + architecture.kv_head_count
     )
     position_size += (entry.stop_layer - entry.start_layer) * norm_count * SKETCH_SIZE // 2  # In float32.
+    # The reference's queries and keys in float32.
+    head_values = (architecture.head_count + architecture.kv_head_count) * architecture.head_size
+    position_size += (entry.stop_layer - entry.start_layer) * head_values // 2
     tile_size = min(position_count, MAX_TILE_ROW_COUNT) * (5 * mlp_size + 6 * state_size)
     weight_slice_size = min(MAX_SLICE_WEIGHT_COUNT + 64 * mlp_size, state_size * mlp_size)
     reference_size = position_count * position_size + tile_size + 2 * weight_slice_size
@@ -196,10 +199,8 @@ def _judge_adaptively(
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
     states, router = block.embed_input(payload), ClaimedRouter(routing, block.layout.start_layer)
     inputs = states[first_position:]
-    sketches = NormSketches(seed := blake3(payload).digest(), len(states))
-    reference = block.compute_reference(
-        states.astype(REFERENCE_DTYPE), np.matmul, router, first_position, sketches.record_reference
-    )
+    trace = ReferenceTrace(seed := blake3(payload).digest(), len(states))
+    reference = block.compute_reference(states.astype(REFERENCE_DTYPE), np.matmul, router, first_position, trace)
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)
     drift = Drift(contract.drift_bound, seed)
@@ -211,14 +212,14 @@ def _judge_adaptively(
         # Noisy runs are not rounded to int16: the allowance would hide their error, but not all of a member's.
         noisy_router = PinnedRouter(router)
         matmul = NoisyMatmul(drift, bias_sign)
-        noisy = block.compute_reference(states, matmul, noisy_router, first_position, sketches.create_observer())
-        decided_count = sketches.count_stable_positions()
+        noisy = block.compute_reference(states, matmul, noisy_router, first_position, trace.create_observer())
+        decided_count = trace.count_stable_positions()
         if routing.digests:
             decided_count = min(decided_count, router.count_decided_positions(noisy_router, TOLERANCE_FACTOR))
         tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
         if not routing.digests:  # With experts, each further run may show that a choice was a tie.
-            early_tolerances = _compute_early_tolerances(tolerances, float(sketches.errors.max()), run_index + 1)
+            early_tolerances = _compute_early_tolerances(tolerances, float(trace.errors.max()), run_index + 1)
             if ((scores > early_tolerances) & find_outliers(scores, tolerances)).any():
                 scores = np.where(scores > early_tolerances, scores, 0)
                 break

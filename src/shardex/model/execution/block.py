@@ -14,7 +14,7 @@ from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unc
 from shardex.model.execution.executor import MAX_PASS_ROW_COUNT, Executor, Segment
 from shardex.model.execution.head import Head
 from shardex.model.execution.kv_cache import KvCache
-from shardex.model.execution.layer import NormObserver, ReferenceRun, apply_layer, ignore_norm
+from shardex.model.execution.layer import ReferenceRun, RunObserver, apply_layer
 from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import WeightLoader
 from shardex.model.families import FAMILIES
@@ -203,11 +203,13 @@ class Block:
         matmul: Matmul,
         router: Router | None = None,
         first_position: int = 0,
-        on_norm: NormObserver = ignore_norm,
+        observer: RunObserver | None = None,
     ) -> Array:
         """Return the reference implementation's output from `first_position` on, for the input of a whole sequence."""
         states, is_kv_int16 = states.copy(), self.manifest.contract.is_kv_int16
-        run = ReferenceRun(self.manifest.architecture, is_kv_int16, matmul, router or Router(), on_norm)
+        run = ReferenceRun(
+            self.manifest.architecture, is_kv_int16, matmul, router or Router(), observer or RunObserver()
+        )
         for weights in self._layers:
             run_unchecked(apply_layer, run, weights, states, first_position if weights is self._layers[-1] else 0)
         return states[first_position:]

@@ -4,7 +4,7 @@ The precision follows the dtype of the states, and the judge's noise comes from 
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -21,12 +21,15 @@ from shardex.model.families import FAMILIES
 
 MAX_TILE_ROW_COUNT = 512  # Bounds the temporary arrays.
 
-# Receives the result of a norm, with positions on the second last axis, its gains and those positions.
-NormObserver = Callable[[Array, Array, slice], None]
 
+class RunObserver:
+    """Receives what a run's nonlinear functions see. This base class ignores it."""
 
-def ignore_norm(_rows: Array, _gains: Array, _positions: slice) -> None:
-    pass
+    def observe_norm(self, rows: Array, gains: Array, positions: slice) -> None:
+        """`rows` is the result of a norm, with `positions` on its second last axis."""
+
+    def observe_attention(self, queries: Array, keys: Array, window_length: int) -> None:
+        """The arguments are those of `attend`, and must not be changed."""
 
 
 class ReferenceRun(NamedTuple):
@@ -36,12 +39,12 @@ class ReferenceRun(NamedTuple):
     is_kv_int16: bool
     matmul: Matmul
     router: Router
-    on_norm: NormObserver = ignore_norm
+    observer: RunObserver
 
     def normalize_rows(self, rows: Array, gains: Array, positions: slice) -> Array:
         mean_squares = np.vecdot(rows, rows) / len(gains)
         normalized: Array = rows / np.sqrt(mean_squares + self.architecture.rms_norm_epsilon)[..., None] * gains
-        self.on_norm(normalized, gains, positions)
+        self.observer.observe_norm(normalized, gains, positions)
         return normalized
 
 
@@ -120,6 +123,7 @@ class _Attention:
         queries = self._rotate_heads(self._project_rows(rows, 0, positions), positions)
         queries *= self._run.architecture.head_size**-0.5
         keys, values = self._keys[:, :, : positions.stop].mT, self._values[:, :, : positions.stop]
+        self._run.observer.observe_attention(queries, keys, self._window_length)
         context = np.empty((len(rows), self._weights.output.input_size), rows.dtype)
         attend(queries, keys, values, self._split_heads(context), self._run.matmul, self._window_length, self._flips)
         return context
