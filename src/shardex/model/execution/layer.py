@@ -39,7 +39,7 @@ class ReferenceRun(NamedTuple):
     is_kv_int16: bool
     matmul: Matmul
     router: Router
-    observer: RunObserver
+    observer: RunObserver = RunObserver()
 
     def normalize_rows(self, rows: Array, gains: Array, positions: slice) -> Array:
         mean_squares = np.vecdot(rows, rows) / len(gains)
