@@ -18,10 +18,12 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import TokenStream
 from shardex.gateway.scheduler.serving.server import StreamServer
+from shardex.gateway.scheduler.serving.sink import MessageSink
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, SCHEDULER_TRANSITIONS, Event
 from shardex.ledger.records import RequestRecord
 from shardex.model.job import Sampling
+from shardex.model.selection import Adjustments, SelectorOptions
 from tests.virtual_time import run_in_virtual_time
 
 STREAM_COUNT = 60
@@ -315,3 +317,26 @@ def test_stream_is_closed_once_has_one_result_and_then_no_output(transitions):
                 visit_paths(next_state, seen | {event})
 
     visit_paths(next(iter(transitions)), set())
+
+
+async def test_mask_is_requested_with_the_token_before_it_and_again_after_a_discard():
+    queries, options = [], SelectorOptions(Adjustments(), True, None, False)
+
+    def answer_query(message):
+        if isinstance(message, messages.QueryMask):
+            queries.append(message.output_ids)
+            reply = messages.TokenMask(0, message.query_id, bytes(message.output_ids))
+            asyncio.get_running_loop().call_soon(sink.handle_message, reply)
+        return True
+
+    opening = messages.OpenStream(0, "", "", [5], 3, Sampling(), False, True, False, [9], options, [])
+    sink = MessageSink(opening, "id", b"", mock.Mock(send=answer_query))
+    sink.add_token(1)
+    assert queries == [[1]] and await sink.compute_mask([1]) == bytes([1])
+    sink.add_token(2)
+    sink.discard_tokens(1)
+    assert await sink.compute_mask([1]) == bytes([1])
+    sink.add_token(3)
+    assert await sink.compute_mask([1, 3]) == bytes([1, 3])
+    sink.add_token(4)  # The last one needs no mask after it.
+    assert queries == [[1], [1, 2], [1], [1, 3]]

@@ -58,6 +58,11 @@ class MessageSink:
         self._failure_record: RequestRecord | None = None
         self._query_ids = itertools.count(_PROGRESS_QUERY_ID + 1)
         self._replies: dict[int, asyncio.Future[messages.StreamMessage | None]] = {}  # By query ID.
+        # A mask is requested with the token before it, so its round trip overlaps with the members' step.
+        prefetches_masks = opening.selector and opening.selector.is_constrained and not opening.is_fully_verified
+        self._max_prefetched_count = opening.max_tokens - 1 if prefetches_masks else 0
+        self._masked_ids: list[int] = []  # The output before the latest mask.
+        self._prefetched_mask: asyncio.Future[messages.StreamMessage | None] | None = None
 
     def report_start(self) -> None:
         self._send(Event.START, messages.StreamStarted(self.stream_id, self.request_id))
@@ -87,11 +92,16 @@ class MessageSink:
         if self._token_count - self._written_count >= MAX_UNSENT_TOKEN_COUNT and not self.is_buffered:
             self.abort(UnavailableError(f"the client has not read the last {MAX_UNSENT_TOKEN_COUNT} tokens"))
             return False
-        return token_id not in self._stop_token_ids
+        if token_id in self._stop_token_ids:
+            return False
+        if self._token_count <= self._max_prefetched_count:
+            self._masked_ids.append(token_id)
+            self._prefetched_mask = self._query_mask(self._masked_ids)
+        return True
 
     async def update_progress(self) -> None:
         if self._may_withhold_tokens:
-            await self._send_query(_PROGRESS_QUERY_ID, messages.QueryProgress(self.stream_id, False))
+            await self._query_progress(False)
 
     def can_discard_tokens(self) -> bool:
         return self._can_discard_tokens
@@ -102,15 +112,16 @@ class MessageSink:
         self._send(Event.OUTPUT, messages.DiscardTokens(self.stream_id, kept_count))
 
     async def compute_mask(self, output_ids: list[int]) -> bytes:
-        query_id = next(self._query_ids)
-        reply = await self._send_query(query_id, messages.QueryMask(self.stream_id, query_id, list(output_ids)))
+        prefetched = self._prefetched_mask if output_ids == self._masked_ids else None
+        self._masked_ids, self._prefetched_mask = list(output_ids), None
+        reply = await (prefetched or self._query_mask(output_ids))
         if not isinstance(reply, messages.TokenMask):
             raise self._get_error()
         return reply.mask
 
     async def end_output(self, is_rejected: Callable[[], bool]) -> bool:
         if self._may_withhold_tokens:
-            if not await self._send_query(_PROGRESS_QUERY_ID, messages.QueryProgress(self.stream_id, True)):
+            if not await self._query_progress(True):
                 raise self._get_error()
             if is_rejected():
                 return False
@@ -196,24 +207,31 @@ class MessageSink:
     def _send(self, event: Event, message: messages.StreamMessage) -> bool:
         return self.machine.apply_event(event) and self._outbox.send(message)
 
-    async def _send_query(self, query_id: int, query: messages.StreamMessage) -> messages.StreamMessage | None:
-        """Return None if the stream ends first. What the front end has released is then unknown."""
-        reply = None
-        if not self._error and self._send(Event.OUTPUT, query):
-            self._replies[query_id] = asyncio.get_running_loop().create_future()
-            try:
-                reply = await self._replies[query_id]
-            finally:
-                del self._replies[query_id]
-        self._can_discard_tokens &= reply is not None or self.is_buffered
+    def _query_mask(self, output_ids: list[int]) -> asyncio.Future[messages.StreamMessage | None]:
+        query_id = next(self._query_ids)
+        return self._send_query(query_id, messages.QueryMask(self.stream_id, query_id, list(output_ids)))
+
+    async def _query_progress(self, is_complete: bool) -> bool:
+        """Return False if the stream ends first. What the front end has released is then unknown."""
+        reply = await self._send_query(_PROGRESS_QUERY_ID, messages.QueryProgress(self.stream_id, is_complete))
+        self._can_discard_tokens &= reply is not None
+        return reply is not None
+
+    def _send_query(
+        self, query_id: int, query: messages.StreamMessage
+    ) -> asyncio.Future[messages.StreamMessage | None]:
+        """The result is None if the stream ends first."""
+        self._replies[query_id] = reply = asyncio.get_running_loop().create_future()
+        if self._error or not self._send(Event.OUTPUT, query):
+            self._complete_query(query_id, None)
         return reply
 
     def _complete_query(self, query_id: int, reply: messages.StreamMessage | None) -> None:
-        if (future := self._replies.get(query_id)) and not future.done():
+        if (future := self._replies.pop(query_id, None)) and not future.done():
             future.set_result(reply)
 
     def _cancel_queries(self) -> None:
-        for query_id in self._replies:
+        for query_id in list(self._replies):
             self._complete_query(query_id, None)
 
     def _get_error(self) -> ShardexError:
