@@ -1,40 +1,39 @@
-# One conviction takes minutes
+# One conviction took 105 replays
 
-**Partly fixed:** the cheater no longer serves for most of that time. The time itself is unchanged.
+**Found by** model-run measurements at real size: 8 to 12 minutes on a 30 GiB model after 1,155 positions. On `tiny`, a skipped last block after 8,000 positions took 37 s of
+CPU time to convict, against 0.03 s to replay.
 
-**Found by** model-run measurements at real size: 8 to 12 minutes on a 30 GiB model after 1,155 positions. It was reproduced in one process on `tiny`.
-A skipped last block after 8,000 positions took 37 s of CPU time to convict, against 0.03 s to replay. The delayed checks of large blocks were not
-reproduced; they need blocks of 17.5 GiB.
+**Cause.** Only the NumPy reference convicts. It ran once in float64 and 32 times with noise, each time over every position up to the first wrong one, and each
+run took three replays.
 
-**Cause.** Only the NumPy reference convicts. It runs once in float64 and 32 times with noise, each time over every position up to the first wrong one.
-The time is finite, and only the member's window bounded the jobs that it served meanwhile.
+**Fix.**
 
-**Fix.** A job that is still an outlier after the reference and 3 noisy runs makes its member a suspect. Every gateway polls each replica for its suspects
-once a second, and fills their windows until the verdict. That covers both modes; a failed screen alone would not, and a lying screener could cause one.
-The verdict, the evidence and the credit do not depend on it.
+1. A job that is still an outlier after 3 noisy runs makes its member a suspect, which gets no job until the verdict. None of 12,024 honest outputs on inputs searched to frame their
+   members was suspected, although 892 scored above 0.1. So the first replay's score would have been the wrong signal.
+2. The wrong row is judged alone first. Its last layer needs only the keys and values of the earlier positions.
+3. Noisy runs multiply by the weights in the compiled kernels. We had rejected that, believing that a kernel's defect could then convict. But the runs are scored against the float64
+   reference, so a defect only raises the tolerance.
+4. A gross error convicts after 10 runs or more; [Tolerance](../../docs/tolerance.md#the-judge) has the rule.
 
-| On `tiny` | Result |
-|---|---|
-| A skipped last block after 4,000 positions | Suspected after 0.9 s of CPU time, convicted after 8.1 s |
-| 12,024 honest outputs on inputs searched to frame their members, of which 5,314 scored above the floor and 892 above 0.1 | None suspected; each was acquitted by the first noisy run |
+Replays per conviction after 1,155 positions, for a skipped first / last position, with an int16 cache (`python -m benchmarks.tolerance.cost`, one thread, one run or a median of 3):
 
-So the first replay's score would have been the wrong signal. If an input amplifies one direction, the worst case, an honest member is suspected with a
-probability of about 0.2%, and then gets no new job until its acquittal.
+| | `tiny` | 7 layers of the 135M shape | 7 layers of the 30 GiB shape |
+|---|---|---|---|
+| Before | 3.5 / 157 | 3.4 / 126 | 6.4 / 105, estimated with a float32 cache |
+| With 2 and 3 | 3.7 / 20 | 1.8 / 55 | |
+| With 4, at bd1c483 | 2.4 / 8.2 | 1.4 / 29 | 1.2 / 15.8 |
 
-**Cost.** One more call per second from each gateway to each replica. If the suspect is a block's only holder, the model's requests wait or get 429 until the
-verdict. Nothing was run at real size.
+The two smaller shapes ran NumPy's BLAS with AVX2 only, against kernels with AVX-512. The later [test of attention scores](../framing-searches.md) adds to these costs.
 
-**Tried.** Stopping after 8 noisy runs gave the same verdict in 9.4 s. It was not kept, even for a score far above the tolerance. The neighbour chooses the
-input, and can look for one where rounding flips a steep function. The honest member's error is then large, and it is convicted if no noisy run flips too. If
-each run flips with probability 1/2, that is 1 in 256 inputs with 8 runs, and 2e-10 with 32. No such input was constructed. The runs also decide which
-choices of experts count as ties. A faster conviction is not worth weakening the promise that no honest member is convicted.
+**Cost.** If the suspect is a block's only holder, the model's requests wait or get 429 until the verdict. A mixture of experts gains only from 3: its routers see every position, and each
+run may show that a choice was a tie. The seeded noise changed, so saved evidence whose score was close to its tolerance may get another verdict.
 
-**Examined by arithmetic.** Runs with 256 times the noise would match today's 1.5e-16 with 5 runs, where the error is linear in the noise. A steep function
-needs each with both signs, which makes 10, and large noise can pass over a narrow region that honest rounding hits. That is a weaker argument for a gain of three
-times, which leaves minutes. Pausing the member after the first replay would need a second verdict in the protocol, and would let a neighbour pause an honest member.
+**Tried.**
 
-**Not tried.** Leaving the prompt's rows out of the last layer, as the kernels do, helps only a last block, and by one layer in about ten at real size. It also
-changes the seeded noise, and so possibly the verdict on saved evidence. Noisy runs in the compiled kernels would make a kernel's defect convict.
+- Stopping after 8 runs of sign noise, without a test of linearity. A few signs cancel exactly in half of the runs, and a neighbour can look for an input where rounding flips a steep function.
+- Noise in only the suspect row, over a shared prefix. A search made the prefix amplify drift, and convicted 168 of 512 honest outputs in a prototype.
+- All runs in one batch, by estimate. It spreads the cost of widening the weights over the runs, which 3 removes altogether.
+- Noise that is 256 times as large, by arithmetic. It can pass over a narrow region that honest rounding hits.
 
-**Tests.** `test_member_gets_no_job_while_its_conviction_is_computed` in `tests/gateway/test_replica_status.py`, and `test_framed_member_is_not_suspected`.
-`test_conviction_after_a_prompt_recomputes_it_only_a_few_times` in `tests/audit/test_judge.py` is an expected failure.
+**Tests.** `test_member_gets_no_job_while_its_conviction_is_computed` in `tests/gateway/test_replica_status.py`. In `tests/audit/test_judge.py`: `test_framed_member_is_not_suspected`,
+`test_smaller_error_needs_more_runs_of_only_its_row` and `test_conviction_after_a_prompt_recomputes_it_only_a_few_times`.

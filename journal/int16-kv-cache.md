@@ -1,0 +1,76 @@
+# An int16 KV cache
+
+**Problem.** Three quarters of a `full` request's arithmetic time was reading the float32 KV cache, at the memory's bandwidth. Only fewer bytes move that limit.
+A prototype in PyTorch found int24 1.2 times as fast and int16 1.7 times. It also framed 20 honest members of 1.6 million when the judge's noisy runs only rounded.
+
+**Decision.** Keys, after RoPE, and values are int16 with a float32 scale per position and head: 17/32 of the bytes on `tiny`. It is a field of the
+manifest, absent from float32 manifests, which so keep their IDs.
+
+## Speed
+
+`python -m benchmarks.cold_attention`: µs per sequence for one `tiny` layer with its products, which take 8 to 9. Decode is at 1,260 positions, in batches of 16. Shared Zen 5 cores,
+while other programs ran on the machine's other 28; one run of 15 alternating rounds per cell, or two.
+
+| | 066d9f5 | One pass, float32 | One pass, int16 | Only reading the int16 pages |
+|---|---|---|---|---|
+| Decode, 4 cores at once | 135 | 132, 135 | 74, 80 | 61, 63 |
+| Decode, 1 core | | 72 | 37 | 23 |
+| 128 prompt rows after 512, 4 cores | 698 | 723, 774 | 671, 742 | |
+| Warm, best of 1 s: decode | 41 | 33 | 25 | |
+| Warm: 128 rows after 2,048, less those after 512 | 797 | 620 | 581 | |
+
+- The bytes give the whole gain on busy cores, where attention is within 5 to 15% of reading. All 32 cores were not measured.
+- Reading each page once, with a running softmax, helps only where memory is not the limit. It also removed the scratch memory that grew with the context.
+- Prompt attention is now at 79% of the peak rate of FMAs, and at 91% with its exponentials. So queries along the vector lanes were not built. Short prompts
+  gain nothing, because products dominate them.
+- A replica's passing check is 1.0 to 1.15 replays, so it has no overhead left to remove. In a co-op of 15 members on 4 cores at 10 `full` requests/s, replicas went from 9.8 to
+  5.9 CPU ms per request and members from 281 to 238 (one run each).
+
+## Flips
+
+An element near the middle of two codes rounds either way on honest machines. That flip is about 30 times the drift.
+
+| Noise in the judge | Result |
+|---|---|
+| None; the runs only round | Convicts with one forced flip per position, at up to 4.1 times the tolerance. |
+| The prototype's: half of the codes move half a step toward their other neighbour | Not built. Its random part averages out over positions, and an input can cancel its mean. An attacker who knows a member's kernels can align one flip at every position. |
+| A bound on the worst case, with the L1 norm of the query at every step | Not built. We estimated tolerances of 2e-2 on trained models, which would admit 8-bit weights. |
+| Independent errors, and errors of the values that all positions share | Convicts with 16 forced flips per position, at up to 1.6. |
+| Those, and errors of the scores by the side of the context on which each value lies | **Chosen.** At most 0.27 with one forced flip per position, 0.58 with 16, and 1.12 with all 256. |
+
+The ratios are from `python -m benchmarks.tolerance.flips TINY --job-count 16 --seeds 0 1 --step-count 600 --forced-counts 1 16 256` at bd1c483. A forced flip ignores the
+distance from a boundary, and goes in the worst direction. Real flips, which the search placed in a member with known drift, reached 0.14 in 128 jobs, and 0.86 without flip noise.
+So the search alone could not show that the noise is needed.
+
+Two mistakes. Noise of one step of the smallest scale made an all-zero row unverifiable. And two errors of equal size with random signs cancel in half of the runs, which
+is 2^-32 over all runs, and an attacker can try that many seeds; the independent errors are now uniform.
+
+## A state that cancels
+
+We first argued only about linear errors. But a row can be an eigenvector that its own attention cancels. The next norm then magnifies the rounding until every machine has
+other keys for that position, and a later query can attend to the member's and to no noisy run's. On two layers of SmolLM2, 5 of 14 searches of
+`benchmarks.tolerance.cancellation` convicted an honest member, at up to 118 times the tolerance.
+
+The judge now measures the error of every norm, and from the first position above 0.02 no token convicts. Natural inputs of SmolLM2 reached 0.002, and the attack about 1.
+We guessed that this limit kept every softmax linear. [It did not](framing-searches.md). No other trained model was available to check the margin of natural inputs.
+
+## The floor
+
+Honest SmolLM2 jobs of 1,366 positions scored up to 1.7e-4, and `tiny` 8e-6. A member is given less work above half of the floor, so 3e-4 was too low. With 5e-4 for all models,
+float16 weights passed on `tiny`, where they score 3e-4 to 6e-4. So the floor is 1e-4 per layer of a block, up to 5e-4. Float16 weights then convict in about 60% of
+`tiny` jobs.
+
+## What it costs in detection
+
+[Tolerance](../docs/tolerance.md#the-smallest-cheat-that-is-caught) has the table. 12-bit weights convicted in 91 to 100% of jobs, and now mostly pass. The smallest scaling of an update that convicts rose
+from 1.0003 to between 1.001 and 1.01.
+
+**A float16 cache is not convicted,** although that was a target. It scores 0.3 to 0.7 of the tolerance on `tiny`, and honest flips can be aligned to score as much. So the two cannot
+be told apart without risking P4. It saves 6% of the bytes and no arithmetic.
+
+With experts, 4 of 20 honest jobs flipped a near tie, against 3 of 20 with a float32 cache, so int16 is their default too.
+
+## Answers
+
+Of 32,768 greedy tokens of SmolLM2-135M, 4 differed from transformers in float32, each within 3.8e-4 of a tie. With a float32 cache and int16 edges, 3 did
+(`python -m benchmarks.token_agreement MODEL --chunk-count 64`). So every checker of answers keeps its float32 oracle and its margin of 1e-3 or 2e-3.
