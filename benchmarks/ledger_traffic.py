@@ -2,7 +2,7 @@
 
 The production writers, settler and archiver run on a virtual clock against an in-memory store, so one core measures any
 size. Each gateway owns its share of the members, and records streams of the `full` workload, with their interim
-records, screens and checks. A role keeps up in real time if it needs less than one core. The run fails unless credit is
+records, screens and checks. A coordinator keeps up if it needs less than one core. The run fails unless credit is
 conserved, and the members' credit equals the acknowledged credit.
 """
 

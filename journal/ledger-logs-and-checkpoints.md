@@ -1,5 +1,7 @@
 # The ledger as per-gateway logs and a checkpoint
 
+The checkpoint's layout and the members' limit are superseded; see [ledger-format-4.md](ledger-format-4.md).
+
 ## Problem
 
 At 6,000 members and 25,000 receipts/s, 12 million jobs are pending at any time (2,000 per member). The store takes

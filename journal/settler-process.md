@@ -1,5 +1,7 @@
 # Settlement in a child process
 
+Who archives under load, and the benchmark's load, are superseded; see [ledger-format-4.md](ledger-format-4.md).
+
 ## Problem
 
 At 6,000 members and 4,000 requests/s, one coordinator applied 50 to 100% of the 24,000 receipts/s, and queries were
