@@ -113,5 +113,9 @@ Only a stream's first gap is longer than before: its token is overdue, so each m
 In the run with 20 passes, members took 116 ms per request: kernels 63, other 28, the operating system 13, hashing 4 and TLS 2, before the files were reused. Of the system's time, 3 ms
 zeroed huge pages for KV caches. An idle member's timers take about 0.5 ms per second.
 
+On 754 members across VMs, 11% of the samples of running members were in the two calls of `time.thread_time` around a pass. The call takes 0.5 µs, so those
+members were probably waiting: reading that clock lets Linux end an expired time slice, just before the frame would leave. Reading it after the frame is sent
+would avoid that delay, but changes what `compute_s` includes. That was not tried. The gateways spent 14.5% of their samples on frames, and 3% on commitments.
+
 A paced chain stores and forwards a long prompt whole, as it did before. Over a home link that is 0.13 s per hop for a mean `tiny` prompt. Pieces
 sized by the link's rate would overlap those times, and cost more passes. That was not built.

@@ -1,6 +1,7 @@
 """Hostile members. Every member loads the plug-in, whose argument is a directory that the attackers share."""
 
 import asyncio
+import collections
 import contextlib
 import json
 import os
@@ -11,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardex.chain.checks import FetchEdge, RunScreen
-from shardex.chain.frames import Frame
+from shardex.chain.frames import Frame, create_frame
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus, Step
 from shardex.chain.ticket import Ticket
@@ -101,14 +102,22 @@ class StatusFlooder(Attacker):
 class SlowResponder(Attacker):
     """Computes correctly and answers pings, but holds every step for 1.5 s, which is below the step timeout."""
 
-    def start_job(self, job: Job) -> Block:
-        block = super().start_job(job)
-        if self.is_attacker and "send" not in vars(job.destination):
-            send, call_later = job.destination.send, asyncio.get_running_loop().call_later
-            job.destination.send = lambda each, *rest: (
-                call_later(1.5, send, each, *rest) if type(each) is Frame else send(each, *rest)
-            )
-        return block
+    def alter_steps(self, job: Job, step: Step) -> list[Step]:
+        if not self.is_attacker:
+            return [step]
+        frame = create_frame(job.loaded.block_index + 1, [step])
+        asyncio.get_running_loop().call_later(1.5, self._send_oldest_frame)
+        self._held_frames.append((job.destination, frame))
+        return []
+
+    def attach(self, node: Node) -> None:
+        super().attach(node)
+        self._held_frames: collections.deque[tuple[Connection, Frame]] = collections.deque()
+
+    def _send_oldest_frame(self) -> None:
+        """Timers that expire together may run in any order."""
+        destination, frame = self._held_frames.popleft()
+        destination.send(frame)
 
 
 class EvidenceLogger(Behavior):
