@@ -60,6 +60,11 @@ def compute_cancelled_row(model: Model) -> Array:
     return vectors[:, index].real * rms * math.sqrt(len(gains))
 
 
+def compute_noisy_states(block: Block, job: JobInput, run_count: int, bias_sign: int = 0) -> list[Array]:
+    drift = Drift(block.manifest.contract.drift_bound, b"search")
+    return [block.compute_states([job], matmul=NoisyMatmul(drift, bias_sign))[0] for _ in range(run_count)]
+
+
 def search_first_row(model: Model, residual: float, generator: np.random.Generator) -> tuple[bytes, torch.Tensor]:
     """Return the first row, and its outputs from the first layer: the reference's, the member's, then noisy ones."""
     row, exact, member = compute_cancelled_row(model), create_block(model, 1), create_block(model, 1, 1e-6)
@@ -68,8 +73,8 @@ def search_first_row(model: Model, residual: float, generator: np.random.Generat
     jobs = [JobInput(encode_states(each, exact.layout.input_dtype), 1, Sampling()) for each in rows]
     references, claims = (np.concatenate(each.compute_states(jobs)) for each in (exact, member))
     index = (np.linalg.norm(claims - references, axis=1) / np.linalg.norm(references, axis=1)).argmax()
-    job, matmul = jobs[index], NoisyMatmul(Drift(1e-6, b"search"), 0)
-    noisy = np.concatenate(exact.compute_states([job] * NOISY_STATE_COUNT, matmul=matmul))
+    job = jobs[index]
+    noisy = np.concatenate(compute_noisy_states(exact, job, NOISY_STATE_COUNT))
     reference = exact.compute_states([job], np.dtype(np.float64))[0][0]
     return job.payload, torch.tensor(np.vstack([reference, claims[index], noisy]), dtype=torch.float32)
 

@@ -39,7 +39,7 @@ class Model:
         self.blocks = [Block(self.manifest, index, self.tensors) for index in range(BLOCK_COUNT)]
         self._search_step_count = search_step_count
         tokenizer = Tokenizer.from_file(str(directory / "tokenizer.json"))
-        self._corpus = np.array(tokenizer.encode(" ".join(" ".join(topics.values()).split()[:30_000])).ids)
+        self.corpus = np.array(tokenizer.encode(" ".join(" ".join(topics.values()).split()[:30_000])).ids)
 
     def create_job_source(
         self, block_index: int, family: str, generator: np.random.Generator
@@ -66,9 +66,9 @@ class Model:
         """Run prose, or random tokens, through the blocks before `block_index`."""
         payloads = []
         for length in lengths:
-            offset = generator.integers(len(self._corpus) - length)
+            offset = generator.integers(len(self.corpus) - length)
             random_ids = generator.integers(self.manifest.architecture.vocabulary_size, size=length)
-            payloads.append(encode_tokens(random_ids if offset % 2 else self._corpus[offset : offset + length]))
+            payloads.append(encode_tokens(random_ids if offset % 2 else self.corpus[offset : offset + length]))
         for block in self.blocks[:block_index]:
             payloads = block.replay([JobInput(payload, 1, Sampling()) for payload in payloads])
         return [_create_job(payload, int(length), generator) for payload, length in zip(payloads, lengths, strict=True)]

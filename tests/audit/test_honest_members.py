@@ -8,9 +8,11 @@ import pytest
 from huggingface_hub import snapshot_download
 
 from benchmarks.tolerance.cancellation import create_block, judge_claims
+from benchmarks.tolerance.flips import measure_max_ratio
 from benchmarks.tolerance.honest import measure_family
 from benchmarks.tolerance.inputs import FAMILIES, Model
-from shardex.audit import conditioning, judge
+from benchmarks.tolerance.thresholds import WEAKENINGS
+from shardex.audit import judge
 from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
 
@@ -65,8 +67,19 @@ def test_framing_by_a_softmax_threshold(smollm2, monkeypatch, kv_dtype):
     monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype(kv_dtype))
     block = create_block(smollm2, 4)
     assert all(verdict.has_unverified_token and not verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
-    monkeypatch.setattr(conditioning, "SCORE_ERROR_WEIGHT", 0)
-    assert any(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
+    with WEAKENINGS["score_test"], WEAKENINGS["shared_noise"]:
+        assert any(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
+
+
+def test_framing_by_repeated_rows(smollm2, monkeypatch):
+    """The file holds a job from the `--linear` search in journal/framing-searches.md."""
+    content = Path(__file__).with_name("repeated-rows.msgpack").read_bytes()
+    claims = msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]])
+    monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype("float32"))
+    block = create_block(smollm2, 2)
+    ratio = measure_max_ratio(block, claims)
+    with WEAKENINGS["shared_noise"]:
+        assert 0 < ratio < 0.5 < measure_max_ratio(block, claims)
 
 
 @pytest.mark.parametrize("block_index", [0, 1])

@@ -22,9 +22,17 @@ def test_threaded_reference_product_equals_the_serial_one(monkeypatch):
 
 
 @pytest.mark.parametrize("row_count", [1, 32, 600])
-def test_noisy_product_in_the_kernels_is_reproducible_and_has_three_errors(row_count):
+def test_noisy_product_in_the_kernels_is_reproducible_and_has_five_errors(row_count):
     generator = np.random.default_rng(0)
     (values, weights), inputs = create_matrix(generator), generator.standard_normal((row_count, 70), np.float32)
     product, repeated = (weights.multiply_rows(inputs, NoisyMatmul(Drift(1e-3, b"seed"), 1)) for _ in range(2))
     np.testing.assert_array_equal(product, repeated)
-    assert (product - inputs @ values.T).std() / product.std() == pytest.approx(3**0.5 * 1e-3, rel=0.1)
+    assert (product - inputs @ values.T).std() / product.std() == pytest.approx(5**0.5 * 1e-3, rel=0.1)
+
+
+def test_noise_of_repeated_rows_does_not_average_out():
+    generator = np.random.default_rng(0)
+    (values, weights), row = create_matrix(generator), generator.standard_normal((1, 70), np.float32)
+    matmul, expected = NoisyMatmul(Drift(1e-3, b"seed"), 0), row @ values.T
+    mean = np.concatenate([weights.multiply_rows(row.repeat(50, 0), matmul) for _ in range(16)]).mean(0)
+    assert (mean - expected).std() / expected.std() == pytest.approx(2**0.5 * 1e-3, rel=0.15)

@@ -15,7 +15,7 @@ from shardex.model.arrays import Array
 from shardex.model.execution.drift import Drift
 from shardex.model.execution.layer import RunObserver
 
-MAX_NORM_ERROR = 0.02  # Natural inputs of SmolLM2 reach a tenth of this.
+MAX_NORM_ERROR = 0.02  # Natural inputs of SmolLM2 reach a tenth of this, and random tokens a third.
 SCORE_ERROR_WEIGHT = 0.1  # So an attention score may move by 0.2. Natural inputs of SmolLM2 reach a tenth of that, too.
 SKETCH_SIZE = 8
 # A key is ignored if it stays this far below the query's best key, even at _SCORE_ERROR_FACTOR times its error.

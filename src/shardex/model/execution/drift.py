@@ -56,17 +56,30 @@ class NoisyMatmul:
     Each element of the left operand gets one, which stands for accumulation error: that is proportional to the
     summands, so it is large where they cancel. Each element of the product gets one. Each row of the product gets
     one more, which stands for biased rounding; its sign is `bias_sign`, or random per row if that is 0.
+
+    A product with weights has two more, per column of the operand and of the product, equal in all rows. A machine
+    errs alike on rows that repeat, so attention over them keeps its error whole, but averages the other three away.
     """
 
     def __init__(self, drift: Drift, bias_sign: int) -> None:
         self.drift = drift
         self._bias_sign = bias_sign
+        self._column_factors: dict[Callable[[Array], Array], tuple[Array, Array]] = {}
 
     def __call__(self, left: Array, right: Array) -> Array:
-        return self.apply_product(left, lambda operand: operand @ right)
+        return self._apply_product(left, lambda operand: operand @ right)
 
-    def apply_product(self, left: Array, multiply: Callable[[Array], Array]) -> Array:
-        """Like a call, with `multiply` in place of the product with `right`."""
+    def multiply_weights(self, left: Array, multiply: Callable[[Array], Array], column_count: int) -> Array:
+        """Like a call. `multiply` is the product with one weight matrix, and equal in all calls for that matrix."""
+        if multiply not in self._column_factors:
+            draw = self.drift.draw_noise_factors
+            self._column_factors[multiply] = draw(left.shape[-1:]), draw((column_count,))
+        left_factors, product_factors = self._column_factors[multiply]
+        product = self._apply_product(left * left_factors, multiply)
+        product *= product_factors
+        return product
+
+    def _apply_product(self, left: Array, multiply: Callable[[Array], Array]) -> Array:
         product = multiply(left * self.drift.draw_noise_factors(left.shape))
         product *= self.drift.draw_noise_factors(product.shape)
         if self._bias_sign:

@@ -85,7 +85,7 @@ class Matrix:
         float64 reference, so a defect in them would raise a tolerance and could not convict.
         """
         if isinstance(matmul, NoisyMatmul):
-            product = matmul.apply_product(inputs, self._multiply_in_kernels)
+            product = matmul.multiply_weights(inputs, self._multiply_in_kernels, pad_to_panels(self.output_size))
         else:
             product = self._multiply_slices(inputs, matmul)
         if self.drift_factors is not None:
