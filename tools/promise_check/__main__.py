@@ -16,6 +16,7 @@ from promise_check.delivery import run_slow_clients
 from promise_check.faults import run_faults
 from promise_check.interface import run_interface, run_long_prompts, run_malformed_http
 from promise_check.report import Report
+from promise_check.takeovers import run_takeovers
 from promise_check.transfer import run_interrupted_transfers
 
 SCENARIOS = {
@@ -42,6 +43,7 @@ SCENARIOS = {
     "malformed-http": run_malformed_http,
     "sleepers": run_sleepers,
     "slow-clients": run_slow_clients,
+    "takeovers": run_takeovers,
 }
 CONCURRENT_SCENARIO_COUNT = 3
 

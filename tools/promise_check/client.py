@@ -32,6 +32,8 @@ class Exchange:
     usage: Json | None = None
     jobs: list[Json] | None = None
     has_error_response: bool = False  # The gateway reported `error`, so every token that it sent has arrived.
+    api_key: str = ""  # Empty for the key in cluster.json.
+    has_read_to_end: bool = False  # The gateway ended the stream cleanly, so every token that it sent has arrived.
 
     @property
     def is_complete(self) -> bool:
@@ -65,14 +67,17 @@ def create_body(generator: random.Random, model: str, prompt_length: int, max_to
 
 
 class Client:
-    def __init__(self, coop: Coop) -> None:
+    def __init__(self, coop: Coop, http_version: aiohttp.HttpVersion = aiohttp.HttpVersion11) -> None:
+        """With HTTP/1.0, a stream whose gateway is killed ends cleanly. Otherwise aiohttp drops its unread events."""
         self.coop = coop
+        self.http_version = http_version
         self.exchanges: list[Exchange] = []
 
     async def __aenter__(self) -> "Client":
         # A fresh connection per request, so that a failure belongs to its request and not to a stale connection.
         connector = aiohttp.TCPConnector(limit=0, force_close=True)
-        self.session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S))
+        timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)
+        self.session = aiohttp.ClientSession(connector=connector, timeout=timeout, version=self.http_version)
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -90,13 +95,15 @@ class Client:
     async def get_members(self) -> dict[str, Json]:
         return {member["id"]: member for member in (await self.get_json("/v1/members"))["data"]}
 
-    async def send_completion(self, body: Json, gateway_index: int = 0, disconnect_after: int = 0) -> Exchange:
+    async def send_completion(
+        self, body: Json, gateway_index: int = 0, disconnect_after: int = 0, api_key: str = ""
+    ) -> Exchange:
         """Record one exchange. A positive `disconnect_after` closes a stream after that many tokens."""
-        exchange = Exchange(body, gateway_index, time.monotonic())
+        exchange = Exchange(body, gateway_index, time.monotonic(), api_key=api_key)
         self.exchanges.append(exchange)
         path = "/v1/chat/completions" if "messages" in body else "/v1/completions"
         try:
-            async with self.send_request("POST", path, gateway_index, json=body) as response:
+            async with self.send_request("POST", path, gateway_index, api_key, json=body) as response:
                 exchange.status, exchange.request_id = response.status, response.headers.get("X-Request-Id", "")
                 if response.content_type == "text/event-stream":
                     await _read_stream(response, exchange, disconnect_after)
@@ -143,4 +150,6 @@ async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange, dis
         if 0 < disconnect_after <= len(exchange.token_ids):
             response.close()
             break
+    else:
+        exchange.has_read_to_end = True
     exchange.error = exchange.error or "the stream ended without [DONE]"

@@ -30,15 +30,15 @@ async def wait_for_checks(report: Report, client: Client) -> None:
 
 async def fetch_records(client: Client) -> dict[str, Json]:
     """Return the ledger's record of each request whose ID the client saw, if it has one."""
-    request_ids = [exchange.request_id for exchange in client.exchanges if exchange.request_id]
+    api_keys = {exchange.request_id: exchange.api_key for exchange in client.exchanges if exchange.request_id}
     slots = asyncio.Semaphore(8)
 
     async def fetch_record(request_id: str) -> Json:
         async with slots:
-            return await client.get_json(f"/v1/requests/{request_id}")
+            return await client.get_json(f"/v1/requests/{request_id}", key=api_keys[request_id])
 
-    records = await asyncio.gather(*map(fetch_record, request_ids))
-    return {request_id: record for request_id, record in zip(request_ids, records, strict=True) if "jobs" in record}
+    records = await asyncio.gather(*map(fetch_record, api_keys))
+    return {request_id: record for request_id, record in zip(api_keys, records, strict=True) if "jobs" in record}
 
 
 async def check_history(
@@ -107,7 +107,7 @@ async def check_requests(
     report: Report, client: Client, records: dict[str, Json], members: dict[str, Json], has_screens: bool = False
 ) -> None:
     block_counts = await _fetch_block_counts(client)
-    lost, mispriced, overcharged, misstated = [], [], [], []
+    lost, mispriced, overpaid, overcharged, misstated = [], [], [], [], []
     for exchange in client.exchanges:
         record = records.get(exchange.request_id, {"jobs": [], "tainted": False, "fee": 0, "subsidized": False})
         jobs = record["jobs"]
@@ -123,7 +123,9 @@ async def check_requests(
                 else record["subsidized"] or not any(job["credit"] for job in jobs)
             )
             if not is_priced_once:
-                mispriced.append((exchange.error, len(exchange.token_ids), jobs))
+                mispriced.append(_describe_charge(exchange, jobs))
+        elif not _is_priced_at_most_once(exchange, jobs):
+            overpaid.append(_describe_charge(exchange, jobs))
         screened_block_count = block_counts.get(exchange.body.get("model"), 0) if has_screens else 0
         if not _is_fee_valid(exchange, record, screened_block_count):
             overcharged.append(record)
@@ -133,8 +135,14 @@ async def check_requests(
             misstated.append(record)
     report.check_violations("P5: every acknowledged receipt is in the ledger", lost)
     report.check_violations("P5: each delivered position of each block is paid once, and no other", mispriced)
+    report.check_violations("P5: a request whose connection broke pays for no position twice or unsent", overpaid)
     report.check_violations("P5: a fee pays only for full verification or screens", overcharged)
     report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
+
+
+def _describe_charge(exchange: Exchange, jobs: list[Json]) -> str:
+    position_count, credits = exchange.token_ids and _count_positions(exchange), [job["credit"] for job in jobs]
+    return f"{exchange.request_id} got position_count={position_count or 0}, paid credits={credits}: {exchange.error}"
 
 
 def _count_positions(exchange: Exchange) -> int:
@@ -186,37 +194,51 @@ def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> b
     return credits == [_count_positions(exchange)] * block_count
 
 
+def _is_priced_at_most_once(exchange: Exchange, jobs: list[Json]) -> bool:
+    if not jobs:
+        return True
+    token_count = len(exchange.token_ids) if exchange.has_read_to_end else exchange.body["max_tokens"]
+    credits: collections.Counter[int] = collections.Counter()
+    for job in jobs:
+        credits[job["block_index"]] += job["credit"]
+    return bool(max(credits.values()) <= (token_count and len(exchange.body["prompt"]) + token_count - 1))
+
+
 async def check_balances(
     report: Report, client: Client, records: dict[str, Json], members: dict[str, Json], has_screens: bool
 ) -> None:
     """Compare totals exactly, but for the reserved cost of requests whose ID never reached the client."""
     block_counts = await _fetch_block_counts(client)
     earned: collections.Counter[str] = collections.Counter()
-    fees = subsidy = unknown_credit = 0
+    charges: collections.Counter[str] = collections.Counter()  # By API key, like `unknown_credits`.
+    unknown_credits: collections.Counter[str] = collections.Counter()
     for exchange in client.exchanges:
-        body, factor = exchange.body, _get_price_factor(exchange)
+        body, factor, api_key = exchange.body, _get_price_factor(exchange), exchange.api_key
         was_sent = not exchange.error.startswith("ClientConnectorError")
         if was_sent and not exchange.request_id and not exchange.has_error_response:
-            unknown_credit += factor * (len(body["prompt"]) + body["max_tokens"]) * block_counts[body["model"]]
+            position_count = len(body["prompt"]) + body["max_tokens"]
+            unknown_credits[api_key] += factor * position_count * block_counts[body["model"]]
         if record := records.get(exchange.request_id):
-            fees += record["fee"]
+            charges[api_key] += record["fee"]
             for job in record["jobs"]:
                 earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
-                subsidy += job["credit"] * (job["state"] in PAID_STATES and record["subsidized"])
-    balance = await client.get_json("/v1/balance")
-    excess = balance["granted_credit"] - balance["balance"] - earned.total() - fees + subsidy
-    report.check_condition(
-        f"P5: the requester paid what lookups show ({earned.total() + fees - subsidy}, +{unknown_credit} unknown)",
-        0 <= excess <= unknown_credit,
-        f"it paid {excess} more",
-    )
+                charges[api_key] += job["credit"] * (job["state"] in PAID_STATES and not record["subsidized"])
+    for api_key in sorted({"", *(exchange.api_key for exchange in client.exchanges)}):
+        balance = await client.get_json("/v1/balance", key=api_key)
+        excess = balance["granted_credit"] - balance["balance"] - charges[api_key]
+        amounts = f"{charges[api_key]}, +{unknown_credits[api_key]} unknown"
+        report.check_condition(
+            f"P5: account {balance['account_id']} paid what lookups show ({amounts})",
+            0 <= excess <= unknown_credits[api_key],
+            f"it paid {excess} more",
+        )
     excesses = {
         member_id: member["pending_credit"] + member["settled_credit"] - earned[member_id]
         for member_id, member in members.items()
     }
     report.check_condition(
         "P5: members hold what /v1/requests shows",
-        min(excesses.values()) >= 0 and (has_screens or sum(excesses.values()) <= unknown_credit),
+        min(excesses.values()) >= 0 and (has_screens or sum(excesses.values()) <= unknown_credits.total()),
         {member_id[:8]: credit for member_id, credit in excesses.items() if credit},
     )
 

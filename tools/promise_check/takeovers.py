@@ -1,0 +1,261 @@
+"""Loses the scheduler of running streams, alone and with other nodes, under load from several accounts.
+
+Before each fault, every gateway opens a stream of every model. The lost gateway is therefore the front end of some
+streams, the scheduler of others, and both halves of a few.
+"""
+
+import asyncio
+import collections
+import dataclasses
+import itertools
+import json
+import random
+import signal
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import aiohttp
+
+from promise_check.client import Client, Exchange, create_body
+from promise_check.coop import STOP_TIMEOUT_S, Coop, Json, is_running, send_signal, wait_until
+from promise_check.faults import run_load_until_convicted
+from promise_check.history import check_convictions, check_history
+from promise_check.report import Report
+from promise_check.revocation import REVOCATION_TIMEOUT_S
+
+GATEWAY_COUNT = 3
+MODEL_NAMES = ("standin-0", "standin-1", "standin-2")
+ACCOUNT_IDS = ("alice", "bob", "carol")
+TAKEOVER_TIMEOUT_S = 10
+RECOVERY_TIMEOUT_S = 60
+REQUEST_RATE_PER_S = 4
+CHAT_LENGTH_SHARE = 0.05
+STREAM_TOKEN_COUNT = 300
+MIN_COMPLETE_COUNT = 300
+MIN_INTERRUPTED_COUNT = 10
+
+
+class Fault(NamedTuple):
+    signal_number: signal.Signals
+    duration_s: float  # Until the nodes resume or start again.
+    roles: tuple[str, ...] = ("gateway",)  # One node of each gets the signal.
+
+
+FAULTS = (
+    Fault(signal.SIGKILL, 0),
+    Fault(signal.SIGKILL, 12),
+    Fault(signal.SIGSTOP, 3),
+    Fault(signal.SIGSTOP, 12),
+    Fault(signal.SIGSTOP, 25),
+    Fault(signal.SIGTERM, 0),
+    Fault(signal.SIGKILL, 5, ("gateway", "member", "replica")),
+    Fault(signal.SIGKILL, 8, ("gateway", "coordinator", "store")),
+    Fault(signal.SIGSTOP, 8, ("member", "coordinator", "replica", "store")),
+)
+
+
+class Outage(NamedTuple):
+    gateway_index: int
+    started_at_s: float
+    ended_at_s: float
+
+
+async def run_takeovers(report: Report, directory: Path, seed: int) -> None:
+    options = ("--store", "etcd", "--gateways", GATEWAY_COUNT, "--standin-count", len(MODEL_NAMES), "--members", 36)
+    coop = Coop(directory / "coop", *options, "--behavior", "1:skip=0.05", "--behavior", "1:sleeper=0.3,40")
+    async with coop, Client(coop, aiohttp.HttpVersion10) as client:
+        scenario = _Scenario(report, client, random.Random(seed), await _create_accounts(coop))
+        try:
+            await scenario.inject_faults()
+        finally:
+            lines = (json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in client.exchanges)
+            (directory / "history.jsonl").write_text("".join(lines))
+        scenario.check_availability()
+        cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        await run_load_until_convicted(client, scenario.generator, cheater_ids)
+        outages = [(outage.started_at_s, outage.ended_at_s) for outage in scenario.outages]
+        await check_history(report, client, cheater_ids, gateway_outages=outages)
+        check_convictions(report, await client.get_members(), cheater_ids)
+        status, output, errors = await coop.run_command("check-ledger")
+        report.check_condition("`check-ledger` succeeds", status == 0, output + errors)
+        await scenario.check_revocation()
+
+
+async def _create_accounts(coop: Coop) -> list[str]:
+    """Return their API keys."""
+    api_keys = []
+    for account_id in ACCOUNT_IDS:
+        api_keys.append((await coop.run_command("api-key", "create", account_id))[1].strip())
+        await coop.run_command("grant", account_id, 10**8)
+    return api_keys
+
+
+@dataclasses.dataclass
+class _Scenario:
+    report: Report
+    client: Client
+    generator: random.Random
+    api_keys: list[str]
+    outages: list[Outage] = dataclasses.field(default_factory=list)
+    interrupted_count: int = 0  # Streams that were running at one gateway when their scheduler, another, was lost.
+
+    async def inject_faults(self) -> None:
+        async with asyncio.TaskGroup() as self._requests:
+            load = self._requests.create_task(self._send_load())
+            for fault in self.generator.sample(FAULTS, len(FAULTS)):
+                await self._inject_fault(fault)
+            load.cancel()
+
+    def check_availability(self) -> None:
+        def is_excused(exchange: Exchange, outage: Outage) -> bool:
+            is_own = exchange.gateway_index == outage.gateway_index
+            last_start_s = outage.ended_at_s if is_own else outage.started_at_s
+            return exchange.started_at_s <= last_start_s and outage.started_at_s <= exchange.ended_at_s
+
+        failed = [exchange for exchange in self.client.exchanges if not exchange.is_complete]
+        self.report.check_violations(
+            f"of {len(failed)} failed requests, each was sent to a lost gateway or was open at its loss",
+            collections.Counter(
+                (exchange.status, exchange.error[:120])
+                for exchange in failed
+                if not any(is_excused(exchange, outage) for outage in self.outages)
+            ).most_common(),
+        )
+        complete_count = len(self.client.exchanges) - len(failed)
+        self.report.check_condition(
+            f"the load is sufficient: {complete_count} complete, {self.interrupted_count} lost only their scheduler",
+            complete_count >= MIN_COMPLETE_COUNT and self.interrupted_count >= MIN_INTERRUPTED_COUNT,
+        )
+
+    async def check_revocation(self) -> None:
+        """Revoke a model while its scheduler is paused, and resume that after the takeover."""
+        client, name = self.client, MODEL_NAMES[0]
+        manifest_id = (await client.get_json(f"/v1/models/{name}"))["manifest_id"]
+        node = client.coop.list_nodes("gateway")[min((await self._map_schedulers())[name])]
+        async with asyncio.TaskGroup() as self._requests:
+            streams = await self._open_streams([name], 8000)
+            send_signal(node["process"], signal.SIGSTOP)
+            status, _, errors = await client.coop.run_command("revoke", "--manifest", manifest_id)
+            deadline_s = time.monotonic() + REVOCATION_TIMEOUT_S
+            self.report.check_condition("`revoke --manifest` succeeds", status == 0, errors)
+            await asyncio.sleep(TAKEOVER_TIMEOUT_S)
+            send_signal(node["process"], signal.SIGCONT)
+        self.report.check_violations(
+            "P3: revocation ends the streams of a paused scheduler",
+            [each.request_id for each in streams if not each.error or each.ended_at_s > deadline_s],
+        )
+
+        async def is_refused() -> bool:
+            exchanges = [await self._send_request(name, 4, 2, index) for index in range(GATEWAY_COUNT)]
+            return all(exchange.status == 410 for exchange in exchanges)
+
+        is_on_time = await wait_until(is_refused, deadline_s - time.monotonic())
+        self.report.check_condition("P3: every gateway answers 410", is_on_time, client.exchanges[-GATEWAY_COUNT:])
+
+    async def _send_request(
+        self, name: str, prompt_length: int, max_tokens: int, gateway_index: int, is_streamed: bool = False
+    ) -> Exchange:
+        body = create_body(self.generator, name, prompt_length, max_tokens, stream=is_streamed)
+        return await self.client.send_completion(body, gateway_index, api_key=self.generator.choice(self.api_keys))
+
+    async def _send_load(self) -> None:
+        generator = self.generator
+        while True:
+            (name,) = generator.choices(MODEL_NAMES, (6, 3, 2))
+            lengths = (1155, 211) if generator.random() < CHAT_LENGTH_SHARE else (24, 4)
+            options = generator.randrange(GATEWAY_COUNT), generator.random() < 0.5
+            self._requests.create_task(self._send_request(name, *lengths, *options))
+            await asyncio.sleep(generator.expovariate(REQUEST_RATE_PER_S))
+
+    async def _open_streams(self, names: list[str], max_tokens: int) -> list[Exchange]:
+        """Return one stream per model and gateway, once each has a token or has ended."""
+        first_index = len(self.client.exchanges)
+        for name, index in itertools.product(names, range(GATEWAY_COUNT)):
+            self._requests.create_task(self._send_request(name, 16, max_tokens, index, is_streamed=True))
+        await asyncio.sleep(0)
+        streams = [each for each in self.client.exchanges[first_index:] if each.body["max_tokens"] == max_tokens]
+
+        async def have_started() -> bool:
+            return all(stream.token_ids or stream.ended_at_s for stream in streams)
+
+        await wait_until(have_started, RECOVERY_TIMEOUT_S)
+        return streams
+
+    async def _map_schedulers(self) -> dict[str, set[int]]:
+        """Return the indices of each model's schedulers."""
+        gateway_ids = [node["id"] for node in self.client.coop.list_nodes("gateway")]
+        schedulers = collections.defaultdict(set)
+        for member in (await self.client.get_members()).values():
+            if member["state"] == "active" and member["scheduler_id"]:
+                schedulers[member["model"]].add(gateway_ids.index(member["scheduler_id"]))
+        return schedulers
+
+    async def _inject_fault(self, fault: Fault) -> None:
+        coop, schedulers = self.client.coop, await self._map_schedulers()
+        model_name = self.generator.choice(MODEL_NAMES)
+        index = self.generator.choice(sorted(schedulers[model_name]))
+        members = await self.client.get_members()
+        candidates = {role: coop.list_nodes(role) for role in fault.roles} | {
+            "gateway": [coop.list_nodes("gateway")[index]],
+            "member": [node for node in coop.list_nodes("member") if _has_spare(members, node["id"], model_name)],
+        }
+        nodes = [self.generator.choice(candidates[role]) for role in fault.roles]
+        streams = await self._open_streams(list(MODEL_NAMES), STREAM_TOKEN_COUNT)
+        await asyncio.sleep(self.generator.uniform(0, 1.5))  # Before or after the first interim record.
+        started_at_s = time.monotonic()
+        for node in nodes:
+            send_signal(node["process"], fault.signal_number)
+        name = f"{fault.signal_number.name} for {fault.duration_s} s to {', '.join(fault.roles)}"
+        if "gateway" in fault.roles:
+            running = [each for each in streams if each.gateway_index != index and not each.ended_at_s]
+            self.interrupted_count += sum(schedulers[each.body["model"]] == {index} for each in running)
+        if "gateway" in fault.roles and "coordinator" not in fault.roles:
+            self._requests.create_task(self._check_takeover(name, model_name, (index + 1) % GATEWAY_COUNT))
+        await asyncio.sleep(fault.duration_s)
+        await asyncio.gather(*(self._restore_node(node, fault.signal_number) for node in nodes))
+        has_recovered = await wait_until(self._has_recovered, RECOVERY_TIMEOUT_S)
+        self.report.check_condition(f"{name}: recovery ({time.monotonic() - started_at_s:.1f} s)", has_recovered)
+        if "gateway" in fault.roles:
+            self.outages.append(Outage(index, started_at_s, time.monotonic()))
+        await asyncio.sleep(3)
+
+    async def _check_takeover(self, fault_name: str, model_name: str, gateway_index: int) -> None:
+        exchange = await self._send_request(model_name, 4, 2, gateway_index)
+        duration_s = exchange.ended_at_s - exchange.started_at_s
+        self.report.check_condition(
+            f"{fault_name}: a new request is answered within {TAKEOVER_TIMEOUT_S} s ({duration_s:.1f} s)",
+            exchange.is_complete and duration_s <= TAKEOVER_TIMEOUT_S,
+            exchange.error,
+        )
+
+    async def _restore_node(self, node: Json, signal_number: signal.Signals) -> None:
+        async def has_exited() -> bool:
+            return not is_running(node["process"])
+
+        if signal_number == signal.SIGSTOP:
+            send_signal(node["process"], signal.SIGCONT)
+        else:
+            await wait_until(has_exited, STOP_TIMEOUT_S)
+            await self.client.coop.restart_node(node)
+
+    async def _has_recovered(self) -> bool:
+        try:
+            for index in range(GATEWAY_COUNT):
+                models = (await self.client.get_json("/v1/models", index))["data"]
+                health = (await self.client.get_json("/v1/status", index))["health"]
+                if health["problems"] or not all(model["is_servable"] for model in models):
+                    return False
+            return all(each["state"] in ("active", "convicted") for each in (await self.client.get_members()).values())
+        except (aiohttp.ClientError, KeyError):
+            return False
+
+
+def _has_spare(members: dict[str, Json], member_id: str, model_name: str) -> bool:
+    """Return whether the member serves the model, and its scheduler has another holder of its block."""
+    holders = {
+        key: (member["block_index"], member["scheduler_id"])
+        for key, member in members.items()
+        if member["model"] == model_name and member["state"] == "active"
+    }
+    return member_id in holders and list(holders.values()).count(holders[member_id]) > 1
