@@ -152,3 +152,15 @@ def test_uneven_loads_are_spread_once_gateways_are_busy_and_noise_then_moves_lit
         }
         simulation.run_for(10)
     assert simulation.move_count <= move_count + 3
+
+
+def test_imbalance_that_does_not_last_moves_no_partition():
+    simulation = Simulation(4, (1.0,) * 12)
+    simulation.busy_ids, even_loads = set(simulation.heartbeats), dict(simulation.loads)
+    for key in even_loads:
+        simulation.loads = even_loads | {key: 4.0}
+        simulation.run_for(30).loads = even_loads
+        simulation.run_for(5)
+    assert simulation.move_count == 0
+    simulation.loads = even_loads | {key: 4.0}
+    assert simulation.run_for(90).move_count > 0

@@ -18,7 +18,7 @@ from shardex.coordinator.placement.model import (
 from shardex.registry.records import BlockId, PartitionRecord
 
 # A member follows demand only if the pressure of its former slot stays this many times below that of its new one.
-MIN_PRESSURE_RATIO = 1.5
+MIN_PRESSURE_RATIO = 2.0
 MAX_LOADING_SHARE = 0.04  # Of the members. Moves are therefore as fast as downloads and admissions turn out to be.
 MAX_MOVE_COUNT_PER_ROUND = 50  # Each move scans every slot, and planning blocks the event loop.
 

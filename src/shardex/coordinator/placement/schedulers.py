@@ -4,10 +4,13 @@
 - Any other move is optional, and leaves the partition's running streams without spare holders. So it is made only
   from a gateway that is busy, or to one that has few members. It waits until its receiver is stable, and no
   partition makes two in quick succession.
+- Members follow demand within seconds, which evens most loads out. So an imbalance moves a partition only once it has
+  lasted, or if a gateway has no member; see journal/partitions-at-scale.md.
 - A gateway that returns gets its own partitions back, since their members are one another's standbys.
 """
 
 import collections
+import math
 import statistics
 from collections.abc import Collection, Container, Iterable, Mapping
 from typing import NamedTuple
@@ -19,6 +22,7 @@ MEMBER_LOAD = 50.0
 LOAD_TOLERANCE = 0.25  # No partition moves between two gateways that are within this share of the mean load.
 MAX_MOVED_SHARE_OF_GAP = 2 / 3  # Of the difference between two loads. Below 1, so that no move is worth reversing.
 MIN_MEMBER_SHARE = 0.7  # Of the mean member count. A gateway with fewer gets more, even if no other is busy.
+MIN_IMBALANCE_DURATION_S = 75.0
 MIN_MOVE_INTERVAL_S = 60.0
 MAX_DISPLACEMENT_S = 600.0
 
@@ -76,6 +80,7 @@ class _Plan:
 class SchedulerAssigner:
     def __init__(self) -> None:
         self._moved_at_s: dict[str, float] = {}  # Of optional moves, by partition ID.
+        self._due_at_s: dict[str, float] = {}  # By gateway whose load is uneven: when that will have lasted.
         self._origins: dict[str, tuple[str, float]] = {}  # The gateway that lost each displaced partition, and when.
 
     def plan_moves(self, state: AssignmentInput, now_s: float) -> dict[str, str]:
@@ -95,7 +100,7 @@ class SchedulerAssigner:
             self._origins.setdefault(key, (state.partitions[key].scheduler_id, now_s))
         if not lost_keys:
             self._return_partitions(state, plan)
-            self._balance_loads(state, plan)
+            self._balance_loads(state, plan, now_s)
             self._moved_at_s |= dict.fromkeys(plan.moves, now_s)
         return plan.moves
 
@@ -107,18 +112,28 @@ class SchedulerAssigner:
                 if plan.loads[origin_id] + state.loads[key] < plan.loads[owner_id]:
                     plan.add_move(key, origin_id)
 
-    def _balance_loads(self, state: AssignmentInput, plan: _Plan) -> None:
+    def _balance_loads(self, state: AssignmentInput, plan: _Plan, now_s: float) -> None:
         loads, receiver_ids = plan.loads, [each for each in state.up_ids if each in state.stable_ids]
         movable_keys = collections.defaultdict[str, list[str]](list)  # By scheduler ID.
         for key, partition in state.partitions.items():
             if state.loads[key] and key not in self._moved_at_s and key not in plan.moves:
                 movable_keys[partition.scheduler_id].append(key)
         mean_load, mean_size = statistics.fmean(loads.values()), statistics.fmean(plan.sizes.values())
+
+        def is_outlier(gateway_id: str) -> bool:
+            return abs(loads[gateway_id] - mean_load) > LOAD_TOLERANCE * mean_load
+
+        previous_due_at_s, self._due_at_s = self._due_at_s, {}
+        for each in filter(is_outlier, loads):
+            due_at_s = previous_due_at_s.get(each, now_s + MIN_IMBALANCE_DURATION_S)
+            self._due_at_s[each] = due_at_s if plan.sizes[each] else now_s
         donor_ids = [each for each in loads if loads[each] > mean_load and receiver_ids]
         for donor_id in sorted(donor_ids, key=loads.__getitem__, reverse=True):
             receiver_id = min(receiver_ids, key=loads.__getitem__)
             gap = loads[donor_id] - loads[receiver_id]
-            is_uneven = max(loads[donor_id] - mean_load, mean_load - loads[receiver_id]) > LOAD_TOLERANCE * mean_load
+            is_uneven = any(
+                is_outlier(each) and self._due_at_s.get(each, math.inf) <= now_s for each in (donor_id, receiver_id)
+            )
             is_needed = donor_id in state.busy_ids or plan.sizes[receiver_id] < MIN_MEMBER_SHARE * mean_size
             keys = [key for key in movable_keys[donor_id] if state.loads[key] <= MAX_MOVED_SHARE_OF_GAP * gap]
             if keys and is_uneven and is_needed:
