@@ -17,7 +17,7 @@ partitions, and the partitions among gateways. Only the first level causes downl
 | Heartbeats to the coordinators, counted in ticks | A lease per gateway in the store | A store outage or a paused coordinator then moves nothing, and a closed connection is seen at once. |
 | Takeovers have their own loop | A step of the planner's round | A round may wait 2 s for a paused coordinator, and 2 s for its turn. |
 | Both coordinators push the epoch | Sending it with the trust lease | A renewal takes up to 7 s when the member's first coordinator is lost with the gateway. |
-| Running jobs finish at the former scheduler | Emptying a partition before it moves | A model with one partition would stop for its longest stream. The price is [no failover for those streams](bugs/stream-needs-its-scheduler.md). |
+| Running jobs finish at the former scheduler | Emptying a partition before it moves | A model with one partition would stop for its longest stream. The price was [no failover for those streams](bugs/stream-needs-its-scheduler.md), until they could [continue](closes.md) elsewhere. |
 | A returning gateway gets its own partitions | The best fit by load | Their members are one another's standbys, which would otherwise download other blocks. |
 
 The alternatives were not built.

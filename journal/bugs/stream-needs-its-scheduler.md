@@ -1,4 +1,4 @@
-# A stream ends with its scheduler, or with a member once its partition has moved (open)
+# A stream ended with its scheduler, or with a member once its partition had moved
 
 **Found by** `tools/promise_check` after [partitions](../partitions.md) replaced cells. An `empty-disk` fault of one gateway ended two streams of the
 other's clients, and left 21 and 24 of their positions [unpaid](gateway-crash-mid-stream.md).
@@ -9,9 +9,7 @@ refuses the former scheduler's tickets. Its running jobs finish, but none can fa
 **Considered, not built.** A member could accept a former scheduler's retries. It would then have two schedulers, which the epochs and the audit
 window exist to prevent. Emptying a partition before it moves would stop a model that has only one for the length of its longest stream.
 
-**Mitigation.** Partitions move by load only from a busy gateway or to one with few members.
+**Fix.** The front end [closes](../closes.md) the attempt at its last delivered token, and continues at another scheduler.
 
-**Remedy.** The front end now [closes](../closes.md) the attempt at its last delivered token, so those positions are paid. It must also continue at another scheduler.
-
-**Tests.** The expected failure `test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved` in `tests/e2e/test_takeover.py`. The checks
-"no other request fails" and "a fault fails only the requests open on a lost gateway" of `tools/promise_check` fail when a fault hits such a stream.
+**Tests.** `test_streams_continue_after_their_schedulers_loss_and_pay_once` and `test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved`, which was the expected failure,
+in `tests/e2e/test_takeover.py`; and `tests/api/test_continuations.py`.

@@ -47,7 +47,7 @@ class ManualAttempt:
         self.ticket = Ticket(
             bytes.fromhex(request.request_id)[-16:],
             model.manifest.manifest_id,
-            1,
+            1 + len(request.continuation.token_ids if request.continuation else ()),
             request.max_position_count,
             request.sampling,
             [MEMBER_ID] * block_count,
@@ -56,14 +56,15 @@ class ManualAttempt:
         )
         self.ended = asyncio.get_running_loop().create_future()
         self.members, self.committed_count, self.issued_at_s, self.is_first_token = [], 0, 0.0, False
+        self.request = request
         self.edge_digests = bytes(32 * (block_count + 1))
         self._model, self._handle_token = model, handle_token
 
     def emit_tokens(self, token_count):
         for _ in range(token_count):
             if not self.ended.done():
-                self.committed_count += 1
-                self.is_first_token = self.committed_count == 1
+                self.committed_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
+                self.is_first_token = self.committed_count == self.ticket.prompt_token_count
                 if not self._handle_token(self, TOKEN_ID) or self.committed_count == self.ticket.max_token_count:
                     self.end(None)
 

@@ -36,6 +36,11 @@ def is_remote():
     return True
 
 
+@pytest.fixture(autouse=True)
+def disable_continuations(monkeypatch):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.CONTINUATION_TIMEOUT_S", 0)
+
+
 def get_scheduler_end(exchange):
     return next(each for each in exchange.server.api._scheduler._frontends.values() if each.sinks)
 
@@ -159,7 +164,7 @@ async def test_every_written_token_is_paid_if_its_acknowledgement_is_lost(
             if not is_restored:
                 monkeypatch.setattr("shardex.gateway.scheduler.serving.server.MAX_SILENT_SWEEP_COUNT", 1)
                 await exchange.wait_for_paid_count()
-    await wait_until(lambda: not exchange.link._closing_tasks)
+    await wait_until(lambda: not exchange.link._awaited_records)
     assert count_tokens(response) == 6 and closer.closed_count == (not is_restored)
     assert await read_net_credits(exchange, registry) == (6 * len(attempt.ticket.member_ids),) * 2
 
@@ -167,19 +172,29 @@ async def test_every_written_token_is_paid_if_its_acknowledgement_is_lost(
 async def test_confirmed_record_of_a_cancelled_stream_needs_no_close(exchange):
     await start_acknowledged_stream(exchange)
     exchange.connection.close()
-    await wait_until(lambda: exchange.frontend.engine.checkpoints and not exchange.link._closing_tasks)
+    await wait_until(lambda: exchange.frontend.engine.checkpoints and not exchange.link._awaited_records)
     assert await exchange.wait_for_paid_count() == 1
 
 
-async def test_new_stream_writes_no_token_while_the_scheduler_hears_nothing(monkeypatch, exchange):
+async def require_exact_payment(exchange, registry, response):
+    await wait_until(lambda: not exchange.link._awaited_records)
+    credit = count_tokens(response) * len(exchange.attempts[0].ticket.member_ids)
+    assert await read_net_credits(exchange, registry) == (credit, credit)
+
+
+async def test_new_stream_writes_no_token_while_the_scheduler_hears_nothing(monkeypatch, exchange, registry, closer):
     monkeypatch.setattr(messages, "RELEASE_LEASE_S", 0.2)
     with drop_messages(exchange.link._channel, messages.FrontendHeartbeat, messages.AcknowledgeTokens):
         attempt = await exchange.send_request(stream=True, max_tokens=5)
         await asyncio.sleep(0.2)
         attempt.emit_tokens(5)
-        response = await exchange.read_response()
-    assert b"lost the gateway" in response
-    assert count_tokens(response) == await exchange.wait_for_paid_count() == 0
+        (stream,) = exchange.link.streams.values()
+        await wait_until(lambda: stream.sink.accepted_count == 5)
+        await asyncio.sleep(0.5)
+        assert stream.sink.sent_count == 0
+        response = await exchange.read_response()  # Once the scheduler is lost, the front end answers for them.
+    assert count_tokens(response) == 5 and response.endswith(b"[DONE]\n\n")
+    await require_exact_payment(exchange, registry, response)
 
 
 async def test_front_end_continues_once_its_heartbeats_are_answered_again(monkeypatch, exchange):
@@ -200,25 +215,30 @@ async def test_front_end_continues_once_its_heartbeats_are_answered_again(monkey
     assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == TOKEN_COUNT
 
 
-async def test_queued_tokens_are_dropped_with_the_connection(exchange):
+async def test_queued_tokens_that_the_client_does_not_read_are_dropped_with_the_connection(monkeypatch, exchange):
+    monkeypatch.setattr("shardex.gateway.frontend.token_stream.FLUSH_TIMEOUT_S", 0.1)
     sent_count = (await fill_stream(exchange)).sent_count
     exchange.link._channel.close()
+    await wait_until(lambda: not exchange.link.streams)
     assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == sent_count
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
 @pytest.mark.parametrize("is_abort_lost", [False, True])
-async def test_front_end_writes_no_token_after_its_scheduler_stops(monkeypatch, exchange, is_abort_lost):
+async def test_tokens_that_are_written_after_their_scheduler_stops_are_paid(
+    monkeypatch, exchange, registry, closer, is_abort_lost
+):
     monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", 0)
     await fill_stream(exchange)
     channel = get_scheduler_end(exchange).channel
     with drop_messages(channel) if is_abort_lost else contextlib.nullcontext(), mock.patch.object(channel, "close"):
         await exchange.server_resources.aclose()
-        paid_count = await exchange.wait_for_paid_count()
+        await exchange.wait_for_paid_count()
         response = await exchange.read_response()
     channel.close()
-    assert count_tokens(response) == paid_count < TOKEN_COUNT / 2
-    assert (b"lost the gateway" if is_abort_lost else b"gateway is stopping") in response.split(b"\n\n")[-2]
+    assert count_tokens(response) == TOKEN_COUNT if is_abort_lost else count_tokens(response) < TOKEN_COUNT / 2
+    assert (b"[DONE]" if is_abort_lost else b"gateway is stopping") in response.split(b"\n\n")[-2]
+    await require_exact_payment(exchange, registry, response)
 
 
 @pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])

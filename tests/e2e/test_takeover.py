@@ -75,47 +75,60 @@ async def test_requests_wait_for_a_takeover_and_the_gateway_gets_its_partition_b
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)
-async def test_front_end_pays_once_for_what_it_delivered_for_a_lost_scheduler(cluster, signal_number):
+async def test_streams_continue_after_their_schedulers_loss_and_pay_once(cluster, signal_number):
     schedulers, (_, lost) = await map_schedulers(cluster), cluster.list_nodes(Role.GATEWAY)
     (name,) = [name for name, scheduler_id in schedulers.items() if scheduler_id == lost.id]
-    body, block_count = {**BODY, "model": name, "max_tokens": 4000, "ignore_eos": True}, 4 + MODEL_NAMES.index(name)
-    token_counts = collections.Counter()  # By request ID.
+    body, block_count = {**BODY, "model": name, "max_tokens": 1500, "ignore_eos": True}, 4 + MODEL_NAMES.index(name)
+    bodies = [body, body | {"temperature": 1, "seed": 7}, body | {"n": 2}, body | {"frequency_penalty": 0.01}]
+    price, started_ids = block_count * (len(BODY["prompt"]) + body["max_tokens"] - 1), []
 
-    async def read_stream(client):
-        with contextlib.suppress(ApiError):
-            async for event in client.stream_events(PATH, body):
-                token_counts[event["id"]] += sum(len(choice["token_ids"]) for choice in event["choices"])
+    async def read_stream(client, body):
+        """Return the token IDs of each choice, and the jobs of each request."""
+        token_ids = collections.defaultdict(list)
+        async for event in client.stream_events(PATH, body):
+            if not token_ids:
+                started_ids.append(request_id := event["id"])
+            assert event["id"] == request_id
+            for choice in event["choices"]:
+                token_ids[choice["index"]] += choice["token_ids"]
+        parts = event["shardex"].get("choices") or [event["shardex"] | {"request_id": request_id}]
+        return token_ids, {part["request_id"]: part["jobs"] for part in parts}
 
     async def has_record():
         with contextlib.suppress(ApiError):
-            return token_counts and await client.get_json(f"/v1/requests/{next(iter(token_counts))}")
+            return started_ids and await client.get_json(f"/v1/requests/{started_ids[0]}")
 
-    async def is_paid_once():
-        for request_id, token_count in token_counts.items():
-            jobs = []
-            with contextlib.suppress(ApiError):
-                jobs = (await client.get_json(f"/v1/requests/{request_id}"))["jobs"]
-            if sum(job["credit"] for job in jobs) != block_count * (len(BODY["prompt"]) + token_count - 1):
-                return False
-        spent_credit = (await client.get_json("/v1/balance"))["spent_credit"] - initial_credit
-        assert spent_credit == block_count * (token_counts.total() + len(token_counts) * (len(BODY["prompt"]) - 1))
+    async def is_checked():
         return not (await client.get_json("/v1/audits"))["oldest_unresolved_s"]
+
+    def list_credits(jobs):
+        return sorted((job["block_index"], job["member_id"], job["credit"]) for job in jobs if job["credit"])
 
     async with ApiClient(cluster.description.api_urls[:1], cluster.description.admin_key) as client:
         initial_credit = (await client.get_json("/v1/balance"))["spent_credit"]
-        streams = [asyncio.create_task(read_stream(client)) for _ in range(4)]
+        streams = [asyncio.create_task(read_stream(client, each)) for each in bodies[:2]]
         await wait_until(has_record)
-        streams += [asyncio.create_task(read_stream(client)) for _ in range(4)]  # These have no record.
-        await wait_until(lambda: len(token_counts) == len(streams))
+        streams += [asyncio.create_task(read_stream(client, each)) for each in bodies[2:]]  # These have no record.
+        await wait_until(lambda: len(started_ids) == len(streams))
         os.kill(lost.pid, signal_number)
         try:
-            await asyncio.gather(*streams)
-            await wait_until(is_paid_once)
+            results = await asyncio.gather(*streams)
         finally:
             if signal_number == signal.SIGSTOP:
                 os.kill(lost.pid, signal.SIGCONT)
         await cluster.stop_node(lost)  # A woken scheduler first tries to write its own records.
-        assert await is_paid_once()
+        job_lists = {request_id: jobs for _, parts in results for request_id, jobs in parts.items()}
+        assert (await client.get_json("/v1/balance"))["spent_credit"] - initial_credit == price * len(job_lists)
+        assert sum(len(list_credits(jobs)) > block_count for jobs in job_lists.values()) >= 3
+        for request_id, jobs in job_lists.items():
+            assert sum(job["credit"] for job in jobs) == price
+            assert list_credits((await client.get_json(f"/v1/requests/{request_id}"))["jobs"]) == list_credits(jobs)
+        for each, (token_ids, _) in zip(bodies, results, strict=True):
+            expected_ids, _ = await read_stream(client, each | {"max_tokens": 600})  # A later near tie may differ.
+            assert {index: (len(ids), ids[:600]) for index, ids in token_ids.items()} == {
+                index: (body["max_tokens"], ids) for index, ids in expected_ids.items()
+            }
+        await wait_until(is_checked)
     await cluster.registry.refresh()
     assert not cluster.registry.witness_periods.rows and not cluster.registry.suspensions.rows
 
@@ -147,7 +160,6 @@ async def test_streams_finish_at_their_scheduler_when_their_partition_moves(clus
         await complete_all_models(client)
 
 
-@pytest.mark.xfail(strict=True, raises=ApiError, reason="stream-needs-its-scheduler: a former one has no spare holder")
 async def test_stream_survives_the_loss_of_a_member_after_its_partition_has_moved(start_cluster):
     cluster = await start_cluster(member_count=8, gateway_count=2, node_settings={"drafting": "off"})
     registry, body = cluster.registry, {**BODY, "model": MODEL_NAMES[0], "max_tokens": 4000, "ignore_eos": True}

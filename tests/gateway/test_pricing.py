@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.chain.ticket import Ticket
-from shardex.gateway.request import GenerationRequest
+from shardex.gateway.request import Continuation, GenerationRequest
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.running.pricing import (
     compute_fee,
@@ -55,6 +55,18 @@ def create_attempt(prompt_token_count, token_count, **options):
 def test_delivered_positions_are_paid_to_the_attempt_that_produced_them(attempts, delivered_count, expected_credits):
     committed = [create_attempt(*counts) for counts in attempts]
     assert price_attempts(create_request(), committed, delivered_count) == expected_credits
+
+
+@pytest.mark.parametrize(
+    ("attempts", "delivered_count", "expected_credits"),
+    [([(7, 10)], 7, [12]), ([(7, 10)], 3, [0]), ([(7, 8), (9, 10)], 6, [6, 3]), ([(7, 8), (6, 10)], 7, [0, 12])],
+    ids=["rest", "nothing more", "failover", "a paid token is discarded"],
+)
+def test_continuation_pays_only_for_later_positions(attempts, delivered_count, expected_credits):
+    request = dataclasses.replace(create_request(), continuation=Continuation("first", [0] * 3, 3, 3, []))
+    committed = [create_attempt(*counts) for counts in attempts]
+    assert price_attempts(request, committed, delivered_count) == expected_credits
+    assert compute_max_credit(request) == 2 * 12
 
 
 @settings(derandomize=True)

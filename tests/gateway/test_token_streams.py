@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import dataclasses
+import itertools
 import random
 from types import SimpleNamespace
 from unittest import mock
@@ -14,9 +15,10 @@ import pytest
 from shardex.chain.ticket import Ticket
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.continuation import ContinuedChoice
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
-from shardex.gateway.frontend.token_stream import TokenStream
+from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
 from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.gateway.scheduler.serving.sink import MessageSink
 from shardex.gateway.streams import messages
@@ -24,6 +26,7 @@ from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, SCHEDULER_TRANS
 from shardex.ledger.records import RequestRecord
 from shardex.model.job import Sampling
 from shardex.model.selection import Adjustments, SelectorOptions
+from tests.ledger.builders import create_job
 from tests.virtual_time import run_in_virtual_time
 
 STREAM_COUNT = 60
@@ -43,10 +46,19 @@ class History:
     stop_count: int  # The tokens up to a stop string.
     delivered_ids: list[int] = dataclasses.field(default_factory=list)
     is_successful: bool = False
-    charged_count: int = 0
-    delivered_count_at_charge: int = 0
+    charged_count: int = 0  # Of a buffered output.
+    response_count: int = 0  # The tokens that the response's record pays for.
+    # By request ID: the tokens that earlier schedulers pay for, and the last one that this request does.
+    paid_ranges: dict = dataclasses.field(default_factory=dict)
+    scheduler_count: int = 0  # The tokens that the schedulers' own records pay for.
     is_sent: asyncio.Future | None = None
-    closed_count: int = 0  # What the front end's own gateway was told to charge.
+
+    def record_payment(self, request_id, continuation, sent_count):
+        """Return a record with one job for each token. A close never lowers the credit."""
+        start = continuation.paid_count if continuation else 0
+        _, stop = self.paid_ranges.get(request_id, (start, start))
+        self.paid_ranges[request_id] = start, max(stop, sent_count)
+        return RequestRecord(request_id, "account", 0.0, [create_job("member")] * (max(stop, sent_count) - start))
 
 
 class Output:
@@ -77,7 +89,11 @@ class SlowStream:
     def __init__(self, history, is_paused, delay_s):
         self.is_flushed, self.queue = asyncio.Event(), collections.deque()
         self.is_flushed.set()
-        self.task = asyncio.create_task(self._write_events(history, is_paused, delay_s))
+        self._is_paused = is_paused
+        self.task = asyncio.create_task(self._write_events(history, delay_s))
+
+    def stop_pausing(self):
+        self._is_paused = lambda: False
 
     def send_event(self, events, on_sent):
         self.is_flushed.clear()
@@ -86,10 +102,10 @@ class SlowStream:
     def abort(self, _):
         self.task.cancel()
 
-    async def _write_events(self, history, is_paused, delay_s):
+    async def _write_events(self, history, delay_s):
         while True:
             await asyncio.sleep(delay_s)
-            if self.queue and not is_paused():
+            if self.queue and not self._is_paused():
                 events, on_sent = self.queue.popleft()
                 history.delivered_ids += map(int, events.split())
                 on_sent()
@@ -134,7 +150,8 @@ class Simulation:
         self._max_outage_s = max_outage_s
         trust = mock.Mock(has_lease=True, is_service_revoked=lambda _: False, require=lambda _: None)
         node = mock.Mock(node_id="scheduler", trust=trust, **{"registry.get_manifest": lambda _: MANIFEST})
-        engine = mock.Mock(generate=self._generate, create_request_id=lambda: "id", is_changing_owner=lambda _: False)
+        engine = mock.Mock(generate=self._generate, is_changing_owner=lambda _: self.generator.random() < 0.5)
+        engine.create_request_id = map(str, itertools.count()).__next__
         engine.writer.process_id = b"process"
         self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, self, False, lambda: 0.02)
         self.server._fair_share = mock.Mock()
@@ -158,7 +175,8 @@ class Simulation:
             assert inputs[1:] == list(range(attempt.position_count - 1))
         assert checkpoint.process_id == b"process" and checkpoint.sent_count <= checkpoint.attempts[-1].position_count
         await asyncio.sleep(6)
-        self.histories[checkpoint.prompt_token_ids[0]].closed_count = checkpoint.sent_count
+        history = self.histories[checkpoint.prompt_token_ids[0]]
+        return history.record_payment(checkpoint.request_id, checkpoint.continuation, checkpoint.sent_count)
 
     async def _maintain_link(self):
         while True:
@@ -189,20 +207,30 @@ class Simulation:
         is_ready = stream and stream.is_flushed
         sink = ChoiceSink(lambda: Output(history.stop_count), stream, is_ready, lambda: None, lambda: None)
         choice = Choice("account", MANIFEST, [index], history.max_tokens, Sampling())
-        task = asyncio.create_task(self.link.generate(choice, sink, [], lambda *_: None))
+        task = asyncio.create_task(self._generate_choice(choice, sink))
         if stream:
             self.tasks.append(stream.task)
             stream.task.add_done_callback(lambda _: task.cancel())
         if generator.random() < 0.2:  # The client disconnects.
             asyncio.get_running_loop().call_later(generator.uniform(0, 3), (stream.task if stream else task).cancel)
         with contextlib.suppress(ShardexError, asyncio.CancelledError):
-            await task
+            history.response_count = len((await task).jobs)
             history.is_successful = not history.is_buffered or generator.random() < 0.9
             if history.is_buffered:
                 history.delivered_ids = sink.output.token_ids if history.is_successful else []
                 sink.is_sent.set_result(history.is_successful)
         if stream:
             asyncio.get_running_loop().call_later(5, stream.task.cancel)  # So a write after the close is seen.
+
+    async def _generate_choice(self, choice, sink):
+        try:
+            return await self.link.generate(choice, sink, [], lambda each, _: setattr(choice, "request_id", each))
+        except StreamInterruptedError as interruption:
+            if sink.is_buffered:
+                raise
+            return await ContinuedChoice(choice, sink, lambda serve: serve(self.link), mock.Mock()).generate(
+                interruption
+            )
 
     async def _generate(self, request, sink):
         """Use `sink` as `Engine` and `Generation` do."""
@@ -221,7 +249,8 @@ class Simulation:
         return result
 
     async def _run_generation(self, request, sink, is_aborted):
-        generator, history, token_count = self.generator, self.histories[request.prompt_token_ids[0]], 0
+        generator, history = self.generator, self.histories[request.prompt_token_ids[0]]
+        token_count = first_count = len(request.continuation.token_ids) if request.continuation else 0
         if generator.random() < 0.05:
             return OverloadedError("full")
         request.on_started()
@@ -235,7 +264,7 @@ class Simulation:
                 if is_aborted.is_set() or generator.random() < 0.002:
                     raise UnavailableError("failed")
                 token_count += 1
-                if token_count == 1 or generator.random() < 0.05:
+                if token_count == first_count + 1 or generator.random() < 0.05:
                     sink.start_attempt(Ticket(b"", "model", token_count, 0, Sampling(), [], [], []))
                 if not sink.add_token(token_count - 1, b"%d" % token_count):
                     break
@@ -244,18 +273,19 @@ class Simulation:
                 await asyncio.sleep(0.01)
                 if is_aborted.is_set():
                     raise UnavailableError("aborted")
-            result = RequestRecord("id", "account", 0.0, [])
+            result = record = RequestRecord("id", "account", 0.0, [])
         except ShardexError as error:
-            result = error
+            result, record = error, RequestRecord("id", "account", 0.0, [])
         if token_count and (is_counted := sink.watch_sent_count()):
             await asyncio.shield(is_counted)
         if not sink.is_buffered:
-            history.charged_count, history.delivered_count_at_charge = sink.sent_count, len(history.delivered_ids)
+            record.jobs = history.record_payment(request.request_id, request.continuation, sink.sent_count).jobs
+            history.scheduler_count += sink.sent_count - first_count
         elif isinstance(result, RequestRecord):
             history.charged_count, history.is_sent = sink.output_count, sink.is_sent
         await asyncio.sleep(generator.expovariate(10))  # The commit.
         if isinstance(result, ShardexError):
-            sink.report_failure(RequestRecord("id", "account", 0.0, []))
+            sink.report_failure(record)
         return result
 
 
@@ -269,9 +299,15 @@ def check_history(history, is_link_restored):
         assert is_sent == history.is_successful or (is_sent is None and not is_link_restored)
         assert not history.is_successful or history.charged_count == delivered_count
     else:
-        assert history.charged_count <= delivered_count == history.delivered_count_at_charge
-        assert history.charged_count == delivered_count or not (is_link_restored or history.is_successful)
-        assert max(history.charged_count, history.closed_count) == delivered_count
+        assert sorted(index for each in history.paid_ranges.values() for index in range(*each)) == history.delivered_ids
+        assert history.scheduler_count == delivered_count or not is_link_restored
+        assert history.response_count == delivered_count or not history.is_successful
+
+
+@pytest.fixture(autouse=True)
+def shorten_flush_timeout(monkeypatch):
+    """A slow client then sometimes exceeds it."""
+    monkeypatch.setattr("shardex.gateway.frontend.token_stream.FLUSH_TIMEOUT_S", 1.0)
 
 
 async def simulate_streams(seed, max_outage_s):
@@ -290,6 +326,7 @@ async def simulate_streams(seed, max_outage_s):
 async def test_requester_pays_for_what_it_was_sent(seed, max_outage_s):
     histories = await simulate_streams(seed, max_outage_s)
     assert any(each.is_successful for each in histories) and not all(each.is_successful for each in histories)
+    assert any(each.is_successful and len(each.paid_ranges) > 1 for each in histories) or max_outage_s > 10
 
 
 @pytest.mark.parametrize(
@@ -298,6 +335,8 @@ async def test_requester_pays_for_what_it_was_sent(seed, max_outage_s):
         (ChoiceSink, "abort", lambda *_: None),
         (TokenStream, "_discard_tokens", lambda *_: None),
         (SchedulerLink, "send_close", SchedulerLink.send),
+        (SchedulerLink, "_watch_record", lambda *_: None),
+        (ContinuedChoice, "_prepare_continuation", lambda *_: None),
     ],
 )
 @run_in_virtual_time

@@ -158,6 +158,10 @@ class LogAppender:
             deletes.append(self._recall_key)
         if self.overview is not None:
             puts[layout.OVERVIEW_KEY], self.overview = encode_value(self.overview), None
+        for request in batch.requests:
+            if request.first_request_id:
+                key = layout.get_continuation_prefix(request.first_request_id) + request.request_id
+                puts[key] = stamp_value(b"", self._revision_offset)
         if not is_empty:
             batch_key = layout.get_batch_key(self._writer_id, sequence)
             puts[batch_key] = stamp_value(encode_batch(batch), self._revision_offset)

@@ -107,8 +107,7 @@ class Archiver:
         for host_id in self._archive.list_host_ids():
             with contextlib.suppress(UnavailableError):  # The next expiry covers the same files.
                 await self._archive.call_host(host_id, DeleteSegments(state.expired_revision + 1))
-        prefixes = layout.UNVERIFIABLE_PREFIX, layout.SEAL_PREFIX
-        markers = await self._store.read(*(Selector(prefix, is_prefix=True) for prefix in prefixes))
+        markers = await self._store.read(*(Selector(prefix, is_prefix=True) for prefix in layout.EXPIRING_PREFIXES))
         keys = [
             key for key, entry in markers.entries.items() if unstamp_entry(entry).revision <= state.expired_revision
         ]

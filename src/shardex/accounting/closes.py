@@ -53,6 +53,7 @@ class Close:
     expiry_s: float
     is_final: bool = False  # The request has a final record.
     may_be_sealed: bool = False
+    record: RequestRecord | None = None  # The final one that pays for all that `write_close` was last asked to.
     is_sealed: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
 
     @property
@@ -81,6 +82,7 @@ class Closes:
 
         `create_record` may be called several times, and may raise UnavailableError.
         """
+        close.record = None
         while get_monotonic_s() < close.expiry_s:
             try:
                 rollback_count = self._writer.rollback_count
@@ -90,9 +92,11 @@ class Closes:
                 if not (is_sealed or close.is_final):
                     continue
                 if (record := await create_record(previous)) is None:
+                    close.record = previous.record if previous else None
                     return None
                 if is_sealed and get_monotonic_s() < close.expiry_s:
                     await self._writer.commit_close(record, rollback_count)
+                    close.record = record
                     return record
             except UnavailableError as error:
                 logger.warning("the close of request_id=%s will be retried: %s", close.request_id, error)

@@ -30,6 +30,10 @@ async def read_page(store: Store, page: layout.CatalogPage) -> list[layout.Segme
     return layout.decode_entry(await store.read(Selector(key)), key, list[layout.Segment])
 
 
+def _get_creation_time_ms(request_id: str) -> int:
+    return parse_request_id(request_id).created_at_ms
+
+
 class History:
     def __init__(self, store: Store, archive: ArchiveClient) -> None:
         self._store = store
@@ -39,6 +43,20 @@ class History:
         """Return the request's newest record."""
         parsed = parse_request_id(request_id)
         return await retry_on_truncation(lambda: self._find_request(parsed))
+
+    async def find_continued_request(self, request_id: str) -> list[LoggedRequest]:
+        """Return the newest record of the request, if it has one, and those of its continuations, in order."""
+        prefix = layout.get_continuation_prefix(parse_request_id(request_id).text)
+        snapshot = await self._store.read(Selector(prefix, is_prefix=True, keys_only=True))
+        later_ids = sorted((key.removeprefix(prefix) for key in snapshot.entries), key=_get_creation_time_ms)
+        records = []
+        for each in (request_id, *later_ids):
+            try:
+                records.append(await self.find_request(each))
+            except NotFoundError:
+                if not later_ids or (each == later_ids[-1] and not records):
+                    raise
+        return records
 
     async def iterate_requests(
         self, query: RequestQuery, on_lost_segment: Callable[[str], None] = lambda _: None

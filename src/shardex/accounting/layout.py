@@ -37,10 +37,14 @@ PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by 
 ADOPTED_TICKETS_KEY = "ledger/adopted-tickets"  # AdoptedTicket by hex ticket ID.
 SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
 SEAL_PREFIX = "ledger/seal/"  # + request ID: a request ID of the log that closes it; see `closes`.
+CONTINUATION_PREFIX = "ledger/continuation/"  # + a first request ID and that of a continuation. Its value is empty.
 PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.
 PAYERS_PREFIX = "ledger/payers/"  # + partition and member ID: PayerTotals.
 ARCHIVE_KEY = "ledger/archive"
 CATALOG_PREFIX = "ledger/catalog/"  # + the page's first revision: a list of Segment.
+
+# Their values are stamped with a ledger revision, and expire with the archive.
+EXPIRING_PREFIXES = UNVERIFIABLE_PREFIX, SEAL_PREFIX, CONTINUATION_PREFIX
 
 PARTITION_COUNT = 64
 
@@ -152,6 +156,10 @@ def get_withdrawals_prefix(account_id: str) -> str:
 def get_subsidized_prefix(request_id: str) -> str:
     """Return the prefix that the requests of one writer's 4,096 consecutive batches share."""
     return SUBSIDIZED_PREFIX + request_id[:23]
+
+
+def get_continuation_prefix(first_request_id: str) -> str:
+    return f"{CONTINUATION_PREFIX}{first_request_id}/"
 
 
 def get_unverifiable_key(check_id: CheckId) -> str:

@@ -30,7 +30,7 @@ from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, RequestRecord
 from shardex.ledger.request_id import parse_request_id
-from shardex.ledger.segment import RequestQuery
+from shardex.ledger.segment import LoggedRequest, RequestQuery
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
 from shardex.shared_query import SharedQuery
@@ -75,10 +75,20 @@ class LedgerReader:
     async def get_request(self, request_id: str) -> views.RequestView:
         """Describe the newest record. Raise NotFoundError if the request has none yet, or has expired."""
         async with self._lookup_limiter.hold_slot():
-            return await self._look_up_request(request_id)
+            parts = [
+                await self._describe_record(each) for each in await self._history.find_continued_request(request_id)
+            ]
+        return views.RequestView(
+            parts[0].request_id,
+            parts[0].account_id,
+            [job for part in parts for job in part.jobs],
+            any(part.tainted for part in parts),
+            sum(part.fee for part in parts),
+            parts[0].is_subsidized,
+            parts[-1].is_interim or any(part.is_interim and job.credit for part in parts for job in part.jobs),
+        )
 
-    async def _look_up_request(self, request_id: str) -> views.RequestView:
-        logged = await self._history.find_request(request_id)
+    async def _describe_record(self, logged: LoggedRequest) -> views.RequestView:
         record = logged.record
         await self._refresh_member_states()
         member_ids = {job.signed_receipt.receipt.member_id for job in record.jobs}
@@ -112,7 +122,7 @@ class LedgerReader:
         )
         fee = 0 if is_subsidized else record.prior_fee + record.fee
         return views.RequestView(
-            record.request_id, record.account_id, jobs, is_tainted, fee, is_subsidized, record.is_interim
+            record.client_request_id, record.account_id, jobs, is_tainted, fee, is_subsidized, record.is_interim
         )
 
     async def list_tainted_requests(
@@ -125,8 +135,8 @@ class LedgerReader:
             async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id), on_lost_segment):
                 record = logged.record
                 if not record.is_screen and self._is_suspect(member_id, record):
-                    request = views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s)
-                    requests.setdefault(record.request_id, request)
+                    request = views.TaintedRequest(record.client_request_id, record.account_id, record.ended_at_s)
+                    requests.setdefault(request.request_id, request)
                 if len(requests) >= limit:
                     break
         return list(requests.values())

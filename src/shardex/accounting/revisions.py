@@ -37,7 +37,7 @@ def pin_revisions(export: Export) -> Iterator[tuple[str, bytes]]:
             version = max(version, entry.value[:1])
         if key == layout.REVISION_OFFSET_KEY:
             offset_values[key] = entry.value
-        elif key.startswith((layout.BATCH_PREFIX, layout.UNVERIFIABLE_PREFIX, layout.SEAL_PREFIX)):
+        elif key.startswith((layout.BATCH_PREFIX, *layout.EXPIRING_PREFIXES)):
             yield key, entry.value[:1] + encode_value(_StampedValue(*unstamp_entry(entry), is_pinned=True))[1:]
         else:
             yield key, entry.value

@@ -54,6 +54,7 @@ CARRY_INTERVAL_S = 30.0
 MAX_CARRIED_CHECK_COUNT = 2000  # Per batch, as are the next two.
 MAX_BATCH_JOB_COUNT = 4000
 MAX_RESOLUTION_COUNT = 700
+MAX_BATCH_CONTINUATION_COUNT = 500  # Each is one more write of the transaction.
 MAX_QUEUED_REQUEST_COUNT = 20_000
 MAX_FUNDING_TASK_COUNT = 2000
 
@@ -502,10 +503,11 @@ class LedgerWriter:
                 self._deferred_records.append(unsent.record.create_reversal(unsent.revision))
         self._queue.extend(_QueuedRequest(record, None) for record in self._deferred_records)
         self._deferred_records.clear()
-        job_count = 0
+        job_count = continuation_count = 0
         for queued in self._queue:
             job_count += len(queued.record.jobs) or 1
-            if job_count > MAX_BATCH_JOB_COUNT:
+            continuation_count += bool(queued.record.first_request_id)
+            if job_count > MAX_BATCH_JOB_COUNT or continuation_count > MAX_BATCH_CONTINUATION_COUNT:
                 break
             if queued.reservation and queued.reservation.rollback_count != self._appender.rollback_count:
                 queued.record.prior_revision = 0  # The store may have lost any earlier record of this request.

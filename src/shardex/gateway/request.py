@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
+from msgspec import Struct
+
 from shardex.chain.ticket import Ticket
 from shardex.errors import ShardexError
 from shardex.gateway.selector import TokenSelector
@@ -21,6 +23,16 @@ class OversizedRequestError(ContextLengthError):
     """The request exceeds the limits of one scheduler's members, or of the replicas."""
 
 
+class Continuation(Struct, frozen=True, array_like=True):
+    """The output of a stream that another scheduler began. The new one computes it again, unpaid."""
+
+    first_request_id: str
+    token_ids: list[int]
+    paid_count: int  # The earlier schedulers' records pay for this many tokens.
+    released_count: int  # The later tokens begin a tool call, which a conviction of any of `member_ids` must fail.
+    member_ids: list[str]
+
+
 @dataclass(frozen=True, slots=True)
 class GenerationRequest:
     """A validated request: the token IDs are in the vocabulary, and the prompt and `max_tokens` fit the context."""
@@ -34,6 +46,11 @@ class GenerationRequest:
     is_fully_verified: bool = False
     selector: TokenSelector | None = None
     on_started: Callable[[], None] | None = None  # Called once it is funded, and its members have reserved its jobs.
+    continuation: Continuation | None = None
+
+    @property
+    def first_request_id(self) -> str:
+        return self.continuation.first_request_id if self.continuation else ""
 
     @property
     def max_job_credit(self) -> int:

@@ -73,6 +73,7 @@ class PackedRequest(Struct, array_like=True, gc=False):
     loan_credit: int
     prior_fee: int = 0
     final_revision: int = 0
+    first_request_id: _PackedId = b""
 
 
 SCREEN_FLAG, TAINTED_FLAG, INTERIM_FLAG, PROVISIONAL_FLAG, REVERSAL_FLAG = 1, 2, 4, 8, 16
@@ -250,6 +251,7 @@ class _Packer:
             request.loan_credit,
             request.prior_fee,
             request.final_revision,
+            _pack_id(request.first_request_id),
         )
 
     def pack_closed_check(self, closed: ClosedCheck) -> _ClosedCheck:
@@ -341,6 +343,7 @@ class Unpacker:
             request.loan_credit,
             request.prior_fee,
             request.final_revision,
+            unpack_id(request.first_request_id),
         )
 
     def _unpack_closed_check(self, closed: _ClosedCheck) -> ClosedCheck:

@@ -79,11 +79,16 @@ class RequestRecord(Struct, array_like=True):
     loan_credit: int = 0  # Set by a fenced writer: the account owes this much, which it could not withdraw.
     prior_fee: int = 0  # What the request's first final record charged, if this is a later one.
     final_revision: int = 0  # Of that record. This one only adds credit, which settles with that record's.
+    first_request_id: str = ""  # The ID that the client has, if this request continues another scheduler's stream.
 
     @property
     def added_credit(self) -> int:
         """The credit that this record costs."""
         return sum(job.added_credit for job in self.jobs) + self.fee
+
+    @property
+    def client_request_id(self) -> str:
+        return self.first_request_id or self.request_id
 
     def get_payer_id(self, job_index: int) -> str:
         return self.account_id if job_index < len(self.jobs) - self.subsidized_job_count else TREASURY_ACCOUNT_ID

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from shardex.gateway.request import Continuation
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 from shardex.model.selection import SelectedToken, SelectorOptions
@@ -21,4 +22,5 @@ class Choice:
     selector_options: SelectorOptions | None = None
     constraint: Constraint | None = None
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
+    continuation: Continuation | None = None  # For the next scheduler, once one was lost.
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.

@@ -17,6 +17,7 @@ from shardex.errors import (
 from shardex.gateway.frontend.access import read_body
 from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.continuation import ContinuedChoice
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import ChatContextLengthError
@@ -47,6 +48,7 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.selectors import needs_selector, prepare_selector
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.streaming import EventStream
+from shardex.gateway.frontend.token_stream import StreamInterruptedError
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.streams.local import LocalScheduler
 from shardex.manifest.schema import VerifiedManifest
@@ -70,7 +72,7 @@ _ENCODER_TYPES: dict[type[Parameters], Callable[..., ResponseEncoder]] = {
 class _Input:
     """A validated request. It is prepared once, however many schedulers are tried."""
 
-    parameters: Parameters
+    parameters: ChatParameters | CompletionParameters
     account_id: str
     manifest: VerifiedManifest
     tokenizer: IsolatedTokenizer
@@ -288,9 +290,19 @@ class CompletionRoutes:
         sink = ChoiceSink(create_output, token_stream, is_ready, handle_first_token, handle_end)
         sizes = [] if index else [(len(token_ids), max_tokens) for token_ids, max_tokens in prepared.prompts]
         try:
-            record = await response.link.generate(
-                choice, sink, sizes, functools.partial(response.set_request_id, index, choice)
-            )
+            try:
+                record = await response.link.generate(
+                    choice, sink, sizes, functools.partial(response.set_request_id, index, choice)
+                )
+            except StreamInterruptedError as interruption:
+                if not (token_stream and token_stream.has_begun):  # The whole request can still be repeated.
+                    raise interruption.cause from None
+                dispatch = functools.partial(
+                    self._dispatcher.dispatch_request, prepared.manifest, prepared.account_id, parameters
+                )
+                require_running = functools.partial(self._dispatcher.require_running, prepared.manifest)
+                self._metrics.continued_streams.inc()
+                record = await ContinuedChoice(choice, sink, dispatch, require_running).generate(interruption)
             if stream and not token_stream:  # First, because `finish_output` reports the choice's charge.
                 self._trust.require(prepared.manifest)
             last_bytes = await sink.output.finish_output(record)

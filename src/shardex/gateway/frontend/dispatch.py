@@ -10,10 +10,9 @@ import asyncio
 import math
 import random
 from collections.abc import Awaitable, Callable, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
-from aiohttp import web
 from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
@@ -36,7 +35,8 @@ FULL_MEMORY_S = 0.25
 PROMPT_START_LENGTH = 64  # Characters or token IDs. A later turn of any prompt that is worth reusing repeats them.
 _STATUS_ORDER = (429, 503)  # The client gets the refusal that a retry is the most likely to overcome.
 
-Serve = Callable[[SchedulerLink], Awaitable[web.StreamResponse]]
+ResultT = TypeVar("ResultT")
+Serve = Callable[[SchedulerLink], Awaitable[ResultT]]
 
 
 class Refusal(NamedTuple):
@@ -81,8 +81,8 @@ class Dispatcher:
         manifest: VerifiedManifest,
         account_id: str,
         parameters: ChatParameters | CompletionParameters,
-        serve: Serve,
-    ) -> web.StreamResponse:
+        serve: Serve[ResultT],
+    ) -> ResultT:
         """`serve` raises only if it has sent nothing."""
         own_id = self._node.node_id
         affinity_key = self._create_affinity_key(account_id, manifest, parameters)
@@ -111,8 +111,7 @@ class Dispatcher:
                 break
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
-            self._links.require_running()
-            self._node.trust.require(manifest)
+            self.require_running(manifest)
         if not candidates:  # The scheduler validates the request, and names the cause.
             return await serve(self._links.get_link(own_id))
         refusal = min(map(refusals.__getitem__, candidates), key=_rank_refusal)
@@ -122,6 +121,10 @@ class Dispatcher:
                 self._links.get_link(own_id)
             )  # It has no partition of the model, but standbys for every block.
         raise refusal.error
+
+    def require_running(self, manifest: VerifiedManifest) -> None:
+        self._links.require_running()
+        self._node.trust.require(manifest)
 
     def _create_affinity_key(
         self, account_id: str, manifest: VerifiedManifest, parameters: ChatParameters | CompletionParameters
@@ -138,7 +141,7 @@ class Dispatcher:
             scheduler_ids.sort(key=lambda each: each != own_id)
         return [(each, counts[each]) for each in scheduler_ids]
 
-    async def _try_scheduler(self, scheduler_id: str, serve: Serve) -> web.StreamResponse | Refusal:
+    async def _try_scheduler(self, scheduler_id: str, serve: Serve[ResultT]) -> ResultT | Refusal:
         link = self._links.get_link(scheduler_id)
         try:
             return await serve(link)

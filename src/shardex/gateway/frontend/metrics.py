@@ -27,6 +27,7 @@ class ApiMetrics:
         self.history: deque[HistoryPoint] = deque(maxlen=HISTORY_LENGTH)
         self.registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
+        self.continued_streams = Counter("shardex_api_continued_streams", "Interrupted streams.", registry=registry)
         self._errors = Counter("shardex_api_errors", "Error responses.", ["status"], registry=registry)
         self._prompt_tokens = Counter("shardex_api_prompt_tokens", "Prompt tokens of completions.", registry=registry)
         self._output_tokens = Counter("shardex_api_output_tokens", "Output tokens of completions.", registry=registry)

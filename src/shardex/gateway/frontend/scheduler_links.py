@@ -21,7 +21,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.sink import ChoiceSink
-from shardex.gateway.frontend.token_stream import TokenStream
+from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
@@ -44,11 +44,6 @@ CLOSE_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.02
 
 
-def _confirms_record(message: messages.StreamMessage) -> bool:
-    has_record = isinstance(message, messages.StreamResult) and message.record is not None
-    return has_record or isinstance(message, messages.StreamRecorded)
-
-
 class SchedulerLink:
     def __init__(
         self, trust: TrustState, scheduler: LocalScheduler, is_local: bool, get_tick_s: Callable[[], float]
@@ -60,7 +55,7 @@ class SchedulerLink:
         self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
         self._trust = trust
         self._scheduler = scheduler
-        self._closing_tasks: dict[int, asyncio.Task[None]] = {}  # By stream ID.
+        self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
         self._get_tick_s = get_tick_s
         self._channel: Channel | None = None
         self._stream_ids = itertools.count(secrets.randbits(31) << 32)
@@ -88,7 +83,10 @@ class SchedulerLink:
     async def generate(
         self, choice: Choice, sink: ChoiceSink, sizes: list[tuple[int, int]], on_request_id: Callable[[str, bool], None]
     ) -> RequestRecord:
-        self.require_reachable()
+        try:
+            self.require_reachable()
+        except UnavailableError as error:
+            raise StreamInterruptedError(error) from None
         stream_id = next(self._stream_ids)
         self.streams[stream_id] = stream = TokenStream(stream_id, choice, sink, self, self._trust, on_request_id)
         self.opened_count += 1
@@ -102,12 +100,33 @@ class SchedulerLink:
         sink.on_written = acknowledge_tokens
         try:
             return await stream.run(sizes)
+        except BaseException as error:
+            record = self._watch_record(stream)
+            if isinstance(error, StreamInterruptedError):
+                error.record = record
+            raise
         finally:
             sink.on_written = None
             del self.streams[stream_id]
-            if not self.is_local and (checkpoint := stream.get_checkpoint()):
-                self._closing_tasks[stream_id] = task = start_task(self._scheduler.close_stream(checkpoint))
-                task.add_done_callback(lambda _: self._closing_tasks.pop(stream_id))
+
+    def _watch_record(self, stream: TokenStream) -> asyncio.Future[RequestRecord | None] | None:
+        """Return the final record of a failed stream's sent tokens, if it has any. Close the stream if necessary."""
+        if (checkpoint := stream.get_checkpoint()) is None:
+            return None
+        record: asyncio.Future[RequestRecord | None] = asyncio.get_running_loop().create_future()
+        if stream.record or self.is_local:  # This process writes a local one's record, if anybody can.
+            record.set_result(stream.record)
+            return record
+
+        def handle_close(task: asyncio.Task[RequestRecord | None]) -> None:
+            if self._awaited_records.pop(stream.stream_id, None):
+                record.set_result(None if task.cancelled() or task.exception() else task.result())
+
+        self._awaited_records[stream.stream_id] = record
+        task = start_task(self._scheduler.close_stream(checkpoint))
+        task.add_done_callback(handle_close)
+        record.add_done_callback(lambda _: task.cancel())
+        return record
 
     def send(self, message: Message) -> None:
         if self._channel:
@@ -129,7 +148,8 @@ class SchedulerLink:
     def handle_disconnect(self, channel: Channel) -> None:
         if channel is self._channel:
             self._channel, self._heartbeat_time_s, self._silent_count = None, None, 0
-            self._fail_streams(UnavailableError("lost the gateway that serves the model"))
+            for stream in list(self.streams.values()):
+                stream.interrupt(StreamInterruptedError(UnavailableError("lost the gateway that serves the model")))
 
     def handle_message(self, channel: Channel, message: messages.SchedulerMessage) -> None:
         if channel is not self._channel:
@@ -146,8 +166,8 @@ class SchedulerLink:
             if isinstance(message, messages.StreamStarted):
                 self._renew_lease(stream.opened_at_s)
             stream.handle_message(message)
-        elif (task := self._closing_tasks.get(message.stream_id)) and _confirms_record(message):
-            task.cancel()
+        elif isinstance(message, messages.StreamResult | messages.StreamRecorded):
+            self._confirm_record(message.stream_id, message.record)
 
     def check_liveness(self) -> None:
         """Call this every HEARTBEAT_INTERVAL_S."""
@@ -168,11 +188,12 @@ class SchedulerLink:
 
     def abort_streams(self, error: UnavailableError) -> None:
         self._stop_error = error
-        self._fail_streams(error)
-
-    def _fail_streams(self, error: UnavailableError) -> None:
         for stream in list(self.streams.values()):
             stream.fail(UnavailableError(str(error)))
+
+    def _confirm_record(self, stream_id: int, record: RequestRecord | None) -> None:
+        if record and (future := self._awaited_records.pop(stream_id, None)):
+            future.set_result(record)
 
     def _handle_reply(self, reply: messages.HeartbeatReply) -> None:
         if reply.sequence != self._sequence or self._heartbeat_time_s is None:

@@ -93,6 +93,11 @@ class ChoiceSink:
             self._write_events()
         self._on_end()
 
+    def stop_pausing(self) -> None:
+        """The scheduler is lost, so this gateway itself pays for the queued tokens."""
+        if self._stream:
+            self._stream.stop_pausing()
+
     def abort(self, error: Exception) -> None:
         """Ensure that no queued token of a stream is sent."""
         self.report_failure(None)

@@ -74,6 +74,14 @@ class EventStream:
         self._wakeup = asyncio.Event()
         self._error: Exception | None = None
 
+    @property
+    def has_begun(self) -> bool:
+        """Whether the status is 200, whatever happens next."""
+        return self._response.prepared or bool(self._queue)
+
+    def stop_pausing(self) -> None:
+        self._is_paused = lambda: False
+
     async def send_response(
         self, generation: Coroutine[Any, Any, bytes], admitted: asyncio.Future[None]
     ) -> web.StreamResponse:

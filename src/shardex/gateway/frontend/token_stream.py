@@ -1,7 +1,7 @@
 """The front end's end of a token stream. It closes the stream exactly once, and writes no token afterwards."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
 from shardex.clock import get_monotonic_s
@@ -15,6 +15,20 @@ from shardex.gateway.streams.messages import FailureKind
 from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, Event, FrontendState, StateMachine
 from shardex.ledger.records import RequestRecord
 from shardex.trust.state import TrustState
+
+FLUSH_TIMEOUT_S = 10.0  # For the tokens of a lost scheduler. Their checks do not wait longer for a slow client.
+
+
+class StreamInterruptedError(UnavailableError):
+    """The scheduler is lost, is stopping or no longer has the model. Another one may continue the stream."""
+
+    def __init__(self, cause: UnavailableError) -> None:
+        super().__init__(str(cause))
+        self.cause = cause
+        self.is_during_takeover = cause.is_during_takeover
+        self.is_complete = False  # The output has ended and was sent, and only its record is missing.
+        self.member_ids: list[str] = []  # Of all attempts so far.
+        self.record: asyncio.Future[RequestRecord | None] | None = None  # Of the tokens that this stream sent, if any.
 
 
 class Link(Protocol):
@@ -36,6 +50,7 @@ class TokenStream:
         """`on_request_id` also gets whether the stream has started."""
         self.stream_id = stream_id
         self.sink = sink
+        self.record: RequestRecord | None = None  # From the result.
         self.opened_at_s = get_monotonic_s()
         self._machine = StateMachine(FRONTEND_TRANSITIONS, FrontendState.OPENING)
         self._choice = choice
@@ -48,8 +63,8 @@ class TokenStream:
         self._ready_at_s = self.opened_at_s
         self._discard_count = 0
         self._request_id, self._process_id = "", b""
-        self._attempts: list[AttemptCheckpoint] = []  # Until the result has a record.
-        self._is_validated = False
+        self._attempts: list[AttemptCheckpoint] = []
+        self._is_validated = self._is_complete = self._is_aborted = self._is_interrupted = False
 
     async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
         """Return once the record is durable. The caller must then resolve `is_sent` of a buffered sink."""
@@ -70,11 +85,16 @@ class TokenStream:
                 [each for each in sink.output.stop_token_ids if each in range(vocabulary_size)],
                 choice.selector_options,
                 sizes,
+                choice.continuation,
             )
         )
         try:
             assert self._result
-            if isinstance(result := await self._result, Exception):
+            result = await self._result
+            if isinstance(result, StreamInterruptedError):
+                await self._flush_output()
+                result.is_complete, result.member_ids = self._is_complete, self._list_member_ids()
+            if isinstance(result, Exception):
                 raise result
             record = result
             assert self._ending, "a successful result follows the end of its output"
@@ -101,10 +121,24 @@ class TokenStream:
         self.sink.report_failure(None)
         self._set_result(error)
 
+    def interrupt(self, error: StreamInterruptedError) -> None:
+        """End the stream without the scheduler's result, once the tokens that it has received are sent."""
+        if not self._attempts:
+            self.fail(error)
+        elif self._machine.accepts_event(Event.RESULT):
+            self._is_interrupted = True
+            self.sink.stop_pausing()
+            if self._machine.apply_event(Event.END):
+                is_complete = self.sink.is_stopped or self.sink.accepted_count == self._choice.max_tokens
+                ending = self._end_output(is_complete and not self._is_aborted, list(self._tasks))
+                self._ending = self._start_task(ending)
+            self._machine.apply_event(Event.RESULT)
+            self._set_result(error)
+
     def get_checkpoint(self) -> Checkpoint | None:
-        """Return None unless `run` has ended with tokens that were sent, and that no record is known to pay."""
+        """Call after `run`. Return None unless this stream has sent a token."""
         choice, attempts = self._choice, [attempt for attempt in self._attempts if attempt.token_ids]
-        if not (attempts and self.sink.sent_count):
+        if not attempts or self.sink.sent_count <= (choice.continuation.paid_count if choice.continuation else 0):
             return None
         return Checkpoint(
             self._request_id,
@@ -115,6 +149,7 @@ class TokenStream:
             choice.max_tokens,
             attempts,
             self.sink.sent_count,
+            choice.continuation,
         )
 
     def add_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
@@ -147,6 +182,7 @@ class TokenStream:
             case messages.EndOutput() if machine.apply_event(Event.END):
                 self._ending = self._start_task(self._end_output(message.is_complete))
             case messages.AbortStream() if machine.apply_event(Event.ABORT):
+                self._is_aborted = True
                 sink.abort(message.failure.create_error())
             case _ if not machine.accepts_event(Event.OUTPUT):
                 pass
@@ -169,8 +205,7 @@ class TokenStream:
 
     def _handle_result(self, result: messages.StreamResult) -> None:
         self._on_request_id(result.request_id, False)
-        if result.record:
-            self._attempts.clear()
+        self.record = result.record
         if result.failure is None:
             assert result.record
             self._set_result(result.record)
@@ -178,12 +213,13 @@ class TokenStream:
         error: Exception = result.failure.create_error()
         if result.failure_kind is FailureKind.OVERSIZED:
             error = OversizedRequestError(str(error))
-        elif isinstance(error, UnavailableError):
-            error.is_during_takeover = result.failure_kind is FailureKind.TEMPORARY
+        elif isinstance(error, UnavailableError) and result.failure_kind is FailureKind.TEMPORARY:
+            error.is_during_takeover = True
+            error = StreamInterruptedError(error)
         elif result.failure_kind is FailureKind.INTERNAL:
             error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
         self._close(False, error)
-        self.sink.report_failure(result.record)
+        self.sink.report_failure(None if self._choice.continuation else result.record)  # It lacks the earlier jobs.
         self._set_result(error)
 
     async def _report_progress(self, is_complete: bool) -> None:
@@ -202,12 +238,28 @@ class TokenStream:
             await self.sink.output.end_output()
             self._is_validated = True
 
-    async def _end_output(self, is_complete: bool) -> None:
+    async def _flush_output(self) -> None:
+        if self._is_interrupted and self._ending:
+            try:
+                await asyncio.wait_for(self._ending, FLUSH_TIMEOUT_S)
+            except TimeoutError:
+                raise UnavailableError(f"the client read too little in {FLUSH_TIMEOUT_S:g} s to continue") from None
+
+    def _list_member_ids(self) -> list[str]:
+        earlier_ids = self._choice.continuation.member_ids if self._choice.continuation else ()
+        return sorted({*earlier_ids, *(each for attempt in self._attempts for each in attempt.ticket.member_ids)})
+
+    async def _end_output(self, is_complete: bool, queries: Sequence[asyncio.Task[None]] = ()) -> None:
+        """`queries` of a lost scheduler may still be validating the output."""
         sink = self.sink
+        if queries:
+            await asyncio.gather(*queries)
         if is_complete:
             await self._validate_output()
             if sink.is_withholding_output:
                 self._trust.require(self._choice.manifest)
+                if self._is_interrupted and any(map(self._trust.is_convicted, self._list_member_ids())):
+                    raise UnavailableError("a member was convicted before its tool call was sent")
             sink.release_output()
         if sink.is_ready:
             await sink.is_ready.wait()
@@ -215,6 +267,7 @@ class TokenStream:
             self._ready_at_s = get_monotonic_s()
             self._link.send(messages.OutputReady(self.stream_id, sink.accepted_count))
         else:
+            self._is_complete = is_complete
             self._close(True)
 
     def _require_unconvicted_members(self, record: RequestRecord) -> None:
@@ -243,4 +296,5 @@ class TokenStream:
             return
         if not is_delivered:
             self.sink.abort(error or UnavailableError("the stream was cancelled"))
+        is_delivered &= not self._is_interrupted  # The scheduler may not know yet that it must stop generating.
         self._link.send_close(messages.CloseStream(self.stream_id, self.sink.sent_count, is_delivered))

@@ -149,8 +149,8 @@ class Engine:
             raise result
         return result
 
-    async def close_stream(self, checkpoint: Checkpoint) -> None:
-        await self.closer.close_stream(self._get_model(checkpoint.manifest), checkpoint)
+    async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
+        return await self.closer.close_stream(self._get_model(checkpoint.manifest), checkpoint)
 
     def _admit_request(self, request: GenerationRequest) -> None:
         model = self._get_model(request.manifest)

@@ -3,6 +3,7 @@
 import dataclasses
 
 from shardex.chain.ticket import Ticket
+from shardex.gateway.request import Continuation
 from shardex.manifest.schema import VerifiedManifest
 
 
@@ -26,11 +27,12 @@ class Checkpoint:
     prompt_token_ids: list[int]
     max_tokens: int
     attempts: list[AttemptCheckpoint]  # Each has a token.
-    sent_count: int  # It is final.
+    sent_count: int  # It is final, and includes the tokens of `continuation`.
+    continuation: Continuation | None = None
 
     def list_inputs(self) -> list[list[int]]:
         """Return the token IDs on each attempt's first edge. An attempt may discard tokens of those before it."""
-        token_ids, inputs = self.prompt_token_ids, []
+        token_ids, inputs = self.prompt_token_ids + (self.continuation.token_ids if self.continuation else []), []
         for attempt in self.attempts:
             token_ids = token_ids[: attempt.ticket.prompt_token_count] + attempt.token_ids
             inputs.append(token_ids[:-1])

@@ -8,6 +8,7 @@ from shardex.errors import UnavailableError
 from shardex.gateway.prober import ServiceProber
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.transport.messages import Message
 
@@ -50,8 +51,8 @@ class LocalScheduler(Protocol):
 
     def create_request_id(self) -> str: ...
 
-    async def close_stream(self, checkpoint: Checkpoint) -> None:
-        """Pay for a stream of another scheduler, unless that does so itself. Cancel it once that is confirmed."""
+    async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
+        """Pay for another scheduler's stream, unless that does. Return the final record, or None after a timeout."""
 
     def is_ready(self) -> bool:
         """Return whether this gateway could serve a partition."""

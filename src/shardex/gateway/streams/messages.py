@@ -8,6 +8,7 @@ import typing
 from typing import Protocol
 
 from shardex.chain.ticket import Ticket
+from shardex.gateway.request import Continuation
 from shardex.ledger.records import RequestRecord
 from shardex.model.job import Sampling
 from shardex.model.selection import SelectedToken, SelectorOptions
@@ -58,6 +59,7 @@ class OpenStream(StreamMessage):
     stop_token_ids: list[int]
     selector: SelectorOptions | None
     sizes: list[tuple[int, int]]  # Prompt lengths and `max_tokens` that must fit. The first choice names those of all.
+    continuation: Continuation | None = None
 
 
 class StopStream(StreamMessage):
@@ -178,6 +180,8 @@ class StreamResult(StreamMessage):
 
 class StreamRecorded(StreamMessage):
     """The final record is durable. It follows a result that preceded the record, as that of a cancellation does."""
+
+    record: RequestRecord
 
 
 class HeartbeatReply(Message):

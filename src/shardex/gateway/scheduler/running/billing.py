@@ -108,6 +108,7 @@ class Billing:
                 request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
             )
             if jobs:
+                record.first_request_id = request.first_request_id
                 record.cached_token_count = get_cached_token_count(request, attempts)
                 record.prior_revision = self._revision
                 # After a store outage, edges must not expire by the time of the record.

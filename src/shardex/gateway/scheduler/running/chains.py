@@ -74,6 +74,7 @@ class Chains:
         self.hop_times: dict[str, HopTimes] = {}  # The latest report, by member ID.
         self._hop_totals = HopTimes()
         self.trust = node.trust
+        self.get_member = directory.get_member
         self.speculation = Speculation(node)
         self.prefixes = RetainedPrefixes(node, directory)
         self.resumption = Resumption(node, router)

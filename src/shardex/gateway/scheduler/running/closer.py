@@ -44,8 +44,8 @@ class Closer:
         """Return whether a request has no final record, and only this gateway may write one."""
         return any(close.may_be_sealed for close in self._unwritten)
 
-    async def close_stream(self, model: Model, checkpoint: Checkpoint) -> None:
-        """Return once the delivered positions are paid, by any gateway, or the close has expired."""
+    async def close_stream(self, model: Model, checkpoint: Checkpoint) -> RequestRecord | None:
+        """Return the final record, whichever gateway wrote it, or None if the close has expired."""
         close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id)
         stream = _LostStream(model, checkpoint, self._writer, self._auditor)
         self._unwritten.add(close)
@@ -59,6 +59,7 @@ class Closer:
             if await self._auditor.lost_edges.save_last_edge(model, receipts, close.expiry_s):
                 del stream.unsaved_routes[ticket_id]
                 await self._closes.write_close(close, stream.create_record)
+        return close.record
 
 
 class _LostStream:
@@ -76,6 +77,7 @@ class _LostStream:
             checkpoint.prompt_token_ids,
             checkpoint.max_tokens,
             checkpoint.attempts[0].ticket.sampling,
+            continuation=checkpoint.continuation,
         )
         self._attempts = {
             each.ticket.ticket_id: CommittedAttempt(
@@ -100,7 +102,10 @@ class _LostStream:
             last_credit = 0 if attempt.ticket.ticket_id in self.unsaved_routes else credit
             delivered.append(DeliveredAttempt(receipts, [*[credit] * (len(receipts) - 1), last_credit]))
         record = create_close(request.request_id, request.account_id, previous, delivered, self._draw_jobs, time.time())
-        if record and not record.final_revision:
+        if record is None:
+            return None
+        record.first_request_id = request.first_request_id
+        if not record.final_revision:
             record.cached_token_count = get_cached_token_count(request, attempts)
             record.fee = self._compute_screen_fee(record) if self._auditor.charges_screens else 0
             await self._prepare_checks(record)

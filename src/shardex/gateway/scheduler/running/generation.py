@@ -59,7 +59,7 @@ FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fenc
 class Generation:
     def __init__(self, request: GenerationRequest, model: Model, chains: Chains, sink: OutputSink) -> None:
         self.request = request
-        self.token_ids: list[int] = []
+        self.token_ids = list(request.continuation.token_ids if request.continuation else ())
         self._confirmed_count = 0  # The leading tokens that are the replicas' own, after a mismatch.
         self._mismatch_count = 0
         # Added to the replicas' share. It doubles with each use, because each attempt generates all remaining tokens.
@@ -67,6 +67,8 @@ class Generation:
         self._adding_duration_s = 0.0  # The replays that add tokens share one timeout.
         # The route of each attempt with unverified tokens in `token_ids`, by the index of its first one.
         self._routes: dict[int, Sequence[MemberState]] = {}
+        if (continuation := request.continuation) and continuation.released_count < len(self.token_ids):
+            self._routes[continuation.released_count] = list(map(chains.get_member, continuation.member_ids))
         self._model = model
         self._chains = chains
         self._sink = sink

@@ -15,7 +15,12 @@ CACHED_POSITIONS_PER_PRICE = 10  # This many cached positions cost as much as a 
 def compute_max_credit(request: GenerationRequest, has_screen_fee: bool = False) -> int:
     """Return the cost of `request` if it generates `max_tokens`. A member's first job is always screened."""
     content, factor = request.manifest.content, max(_get_price_factor(request), 1 + has_screen_fee)
-    return factor * request.max_position_count * len(content.blocks) * content.credit_per_token
+    return (
+        factor
+        * (request.max_position_count - _count_paid_positions(request))
+        * len(content.blocks)
+        * content.credit_per_token
+    )
 
 
 def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttempt], delivered_count: int) -> list[int]:
@@ -30,7 +35,8 @@ def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttem
         inherited_count = attempt.ticket.prompt_token_count - len(request.prompt_token_ids)  # Of output tokens.
         delivered_position_count = min(delivered_position_count, _count_delivered_positions(request, inherited_count))
     credit_per_token = request.manifest.content.credit_per_token
-    ranges = itertools.pairwise([0, *reversed(kept_counts)])
+    paid_count = _count_paid_positions(request)
+    ranges = itertools.pairwise([paid_count, *(max(paid_count, count) for count in reversed(kept_counts))])
     return [
         count_billed_positions(start, stop, attempt.ticket.cached_token_count) * credit_per_token
         for attempt, (start, stop) in zip(attempts, ranges, strict=True)
@@ -73,6 +79,11 @@ def compute_screen_credit(job: JobRecord, credit_per_token: int) -> int:
 
 def _count_delivered_positions(request: GenerationRequest, delivered_count: int) -> int:
     return len(request.prompt_token_ids) + delivered_count - 1 if delivered_count else 0
+
+
+def _count_paid_positions(request: GenerationRequest) -> int:
+    """Those that the records of earlier schedulers pay for."""
+    return _count_delivered_positions(request, request.continuation.paid_count if request.continuation else 0)
 
 
 def _get_price_factor(request: GenerationRequest) -> int:

@@ -115,8 +115,8 @@ class StreamServer(SchedulerStatus):
             for sink in frontend.sinks.values():
                 sink.handle_disconnect()
 
-    async def close_stream(self, checkpoint: Checkpoint) -> None:
-        await self._engine.close_stream(checkpoint)
+    async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
+        return await self._engine.close_stream(checkpoint)
 
     def require_capacity(self, manifest_id: str, account_id: str) -> None:
         try:
@@ -198,6 +198,7 @@ class StreamServer(SchedulerStatus):
             opening.is_fully_verified,
             selector,
             sink.report_start,
+            opening.continuation,
         )
         task = asyncio.create_task(self._generate(request, opening.sizes, sink))
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.

@@ -52,7 +52,10 @@ class MessageSink:
         self._stop_token_ids = frozenset(opening.stop_token_ids)
         self._may_withhold_tokens = opening.may_withhold_tokens
         self._token_count = self._written_count = self._discard_count = 0
-        self._is_stopped = self._is_withholding_calls = self._is_result_sent = False
+        if continuation := opening.continuation:
+            self._token_count = self._written_count = self.sent_count = len(continuation.token_ids)
+            self.released_count = continuation.released_count
+        self._is_stopped = self._is_withholding_calls = self._is_result_sent = self._has_sent_tokens = False
         self._can_discard_tokens = True
         self._error: ShardexError | None = None
         self._failure_record: RequestRecord | None = None
@@ -85,9 +88,8 @@ class MessageSink:
         if self.selected_tokens is not None and not self.is_buffered:
             position = self._prompt_token_count + self._token_count
             self._outbox.send(messages.SelectedTokens(self.stream_id, {position: self.selected_tokens[position]}))
-        self._outbox.add_token(
-            self.stream_id, token_id, b"" if self.is_buffered else edge_digests, not self._token_count
-        )
+        is_urgent, self._has_sent_tokens = not self._has_sent_tokens, True
+        self._outbox.add_token(self.stream_id, token_id, b"" if self.is_buffered else edge_digests, is_urgent)
         self._token_count += 1
         if self._token_count - self._written_count >= MAX_UNSENT_TOKEN_COUNT and not self.is_buffered:
             self.abort(UnavailableError(f"the client has not read the last {MAX_UNSENT_TOKEN_COUNT} tokens"))
@@ -135,7 +137,7 @@ class MessageSink:
         return True
 
     def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
-        if self.is_buffered or self.is_sent.done():
+        if self.is_buffered or self.is_sent.done() or not self._has_sent_tokens:
             return None
         self._send(Event.END, messages.EndOutput(self.stream_id, False))
         return self.is_sent
@@ -149,7 +151,7 @@ class MessageSink:
     def report_failure(self, record: RequestRecord | None) -> None:
         self._failure_record = record
         if record and not self.machine.accepts_event(Event.RESULT):
-            self._outbox.send(messages.StreamRecorded(self.stream_id))
+            self._outbox.send(messages.StreamRecorded(self.stream_id, record))
 
     def report_result(self, result: RequestRecord | ShardexError, kind: messages.FailureKind) -> None:
         if isinstance(result, RequestRecord):
@@ -163,7 +165,7 @@ class MessageSink:
                 messages.StreamResult(self.stream_id, self.request_id, self._failure_record, failure, kind),
             )
         self.on_end = self.cancel_generation = None
-        if not (self._is_result_sent or (self._token_count and not self.is_buffered)):
+        if not (self._is_result_sent or (self._has_sent_tokens and not self.is_buffered)):
             self._close(False)  # The front end has nothing that it could deliver.
 
     def acknowledge_tokens(self, written_count: int, sent_count: int, released_count: int) -> None:

@@ -1,0 +1,109 @@
+"""Continues a streamed choice at the next scheduler, when its own is lost or no longer has the model.
+
+- The continuation is a request of its own, in the next scheduler's log. It starts after the last token that was sent,
+  and pays only for later positions. So it need not wait for the close of the earlier part, which pays for the rest.
+- The tokens that were withheld as part of a tool call are discarded, and computed again.
+- The response keeps its first request ID, which finds every part. It ends once the records of all parts are durable.
+"""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.scheduler_links import SchedulerLink
+from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.frontend.token_stream import StreamInterruptedError
+from shardex.gateway.request import Continuation
+from shardex.ledger.records import RequestRecord
+
+CONTINUATION_TIMEOUT_S = 30.0  # Since the last token. A takeover takes seconds, and then all its streams recompute.
+RETRY_DELAY_S = 0.5
+
+Result = RequestRecord | ShardexError
+Dispatch = Callable[[Callable[[SchedulerLink], Awaitable[Result]]], Awaitable[Result]]
+
+
+class ContinuedChoice:
+    """`dispatch` tries the model's schedulers, until its argument raises no refusal.
+
+    `require_running` raises an error if this gateway is stopping, or no longer trusts the model.
+    """
+
+    def __init__(
+        self, choice: Choice, sink: ChoiceSink, dispatch: Dispatch, require_running: Callable[[], None]
+    ) -> None:
+        self._choice = choice
+        self._sink = sink
+        self._dispatch = dispatch
+        self._require_running = require_running
+        self._records: list[asyncio.Future[RequestRecord | None]] = []  # Of the earlier parts.
+
+    async def generate(self, interruption: StreamInterruptedError) -> RequestRecord:
+        """Return one record with the jobs of all parts."""
+        result: Result = interruption
+        self._sink.stop_pausing()
+        while isinstance(result, StreamInterruptedError):
+            if result.record:
+                self._records.append(result.record)
+            if result.is_complete:
+                return await self._merge_records([])
+            self._prepare_continuation(result)
+            result = await self._run_next_part(result)
+        if isinstance(result, ShardexError):
+            raise result
+        return await self._merge_records([result])
+
+    def _prepare_continuation(self, interruption: StreamInterruptedError) -> None:
+        choice, sink = self._choice, self._sink
+        if sink.accepted_count > sink.sent_count:
+            sink.discard_tokens(sink.sent_count)
+        is_unrecorded = interruption.record and interruption.record.done() and not interruption.record.result()
+        if sink.is_stopped or sink.accepted_count == choice.max_tokens or is_unrecorded:
+            raise interruption.cause
+        if choice.request_id:
+            choice.continuation = Continuation(
+                choice.request_id,
+                list(sink.output.token_ids),
+                max(sink.sent_count, choice.continuation.paid_count if choice.continuation else 0),
+                sink.released_count,
+                list(interruption.member_ids),
+            )
+
+    async def _run_next_part(self, error: UnavailableError) -> Result:
+        deadline_s = get_monotonic_s() + CONTINUATION_TIMEOUT_S
+        while get_monotonic_s() < deadline_s:
+            try:
+                return await self._dispatch(self._try_scheduler)
+            except UnavailableError as refusal:
+                self._require_running()
+                error = refusal
+            await asyncio.sleep(RETRY_DELAY_S * random.uniform(0.5, 1.5))
+        raise UnavailableError(f"no scheduler has continued the stream within {CONTINUATION_TIMEOUT_S:g} s: {error}")
+
+    async def _try_scheduler(self, link: SchedulerLink) -> Result:
+        """A failure is a refusal only if it has changed nothing."""
+        sink = self._sink
+        token_ids, sent_count = list(sink.output.token_ids), sink.sent_count
+        try:
+            return await link.generate(self._choice, sink, [], self._set_request_id)
+        except ShardexError as error:
+            if (sink.output.token_ids, sink.sent_count) == (token_ids, sent_count) and not sink.is_stopped:
+                raise
+            return error
+
+    def _set_request_id(self, request_id: str, _: bool) -> None:
+        if not self._choice.continuation:
+            self._choice.request_id = request_id
+
+    async def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord:
+        earlier_records = [await asyncio.shield(each) for each in self._records]
+        records = [*filter(None, earlier_records), *last_records]
+        if None in earlier_records or not records:
+            raise UnavailableError("the tokens of the stream's lost scheduler could not be recorded")
+        jobs = [job for record in records for job in record.jobs]
+        return replace(records[0], jobs=jobs, fee=sum(record.prior_fee + record.fee for record in records), prior_fee=0)

@@ -1,0 +1,140 @@
+"""A stream whose link is lost. It continues on the next connection, as a new request at the same scheduler."""
+
+# ruff: noqa: F811
+import json
+import re
+from unittest import mock
+
+import pytest
+
+from shardex.accounting.service import create_reader
+from shardex.errors import NoRouteError
+from tests.api.harness import MEMBER_ID
+from tests.api.test_billing import (  # noqa: F401
+    TOKEN_COUNT,
+    count_tokens,
+    exchange,
+    read_net_credits,
+    script_tool_call,
+    uses_tls,
+)
+from tests.api.test_lost_links import closer, fill_stream, is_remote  # noqa: F401
+from tests.support import wait_until
+
+pytestmark = pytest.mark.usefixtures("closer")
+CALL_TEXTS = ['<tool_call>{"name": "add", "arguments": {"x": 1', "}}</tool_call>"]
+
+
+async def lose_link(exchange, token_count):
+    """Close the connection once the front end has `token_count` tokens, and return the next attempt."""
+    attempt_count = len(exchange.attempts)
+    await wait_until(lambda: all(each.sink.accepted_count == token_count for each in exchange.link.streams.values()))
+    exchange.link._channel.close()
+    return await exchange.wait_for_attempt(attempt_count)
+
+
+async def require_payment(exchange, registry, response, token_count):
+    """The balances, the lookup and, unless the stream failed, its last event must agree."""
+    events = [json.loads(each) for each in re.findall(rb"data: ({.*})", response)]
+    (request_id,) = {event["id"] for event in events if "id" in event}
+    await wait_until(lambda: not exchange.link._awaited_records)
+    credit = token_count * len(exchange.attempts[0].ticket.member_ids)
+    assert await read_net_credits(exchange, registry) == (credit, credit)
+    view = await create_reader(registry.store, registry, endpoint=None).get_request(request_id)
+    assert request_id.endswith(view.request_id) and sum(job.credit for job in view.jobs) == credit
+    assert "error" in events[-1] or sum(job["credit"] for job in events[-1]["shardex"]["jobs"]) == credit
+
+
+async def test_stream_continues_twice_and_its_first_id_is_tainted(exchange, registry):
+    (await exchange.start_stream(max_tokens=9)).emit_tokens(2)
+    (await lose_link(exchange, 3)).emit_tokens(2)
+    (await lose_link(exchange, 5)).emit_tokens(4)
+    response = await exchange.read_response()
+    assert count_tokens(response) == 9 and response.endswith(b"[DONE]\n\n")
+    await require_payment(exchange, registry, response, 9)
+    await registry.convict(MEMBER_ID, "wrong", b"")
+    tainted = await create_reader(registry.store, registry, endpoint=None).list_tainted_requests(MEMBER_ID)
+    assert [each.request_id for each in tainted] == [exchange.attempts[0].request.request_id]
+
+
+async def test_stream_that_has_all_its_tokens_needs_no_continuation(exchange, registry):
+    await fill_stream(exchange)
+    exchange.link._channel.close()
+    response = await exchange.read_response()
+    assert count_tokens(response) == TOKEN_COUNT and response.endswith(b"[DONE]\n\n") and len(exchange.attempts) == 1
+    await require_payment(exchange, registry, response, TOKEN_COUNT)
+
+
+async def test_continuation_is_repeated_after_a_refusal(exchange, registry):
+    await exchange.start_stream(max_tokens=3)
+    start_attempt, refusals = exchange.engine.chains.start_attempt, [NoRouteError("no member")] * 2
+
+    async def refuse_twice(*arguments):
+        if refusals:
+            raise refusals.pop()
+        return await start_attempt(*arguments)
+
+    exchange.engine.chains.start_attempt = refuse_twice
+    (await lose_link(exchange, 1)).emit_tokens(2)
+    response = await exchange.read_response()
+    assert count_tokens(response) == 3 and not refusals
+    await require_payment(exchange, registry, response, 3)
+
+
+async def test_stream_that_no_scheduler_continues_pays_for_what_was_sent(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.CONTINUATION_TIMEOUT_S", 2)
+    (await exchange.start_stream()).emit_tokens(1)
+    (await lose_link(exchange, 2)).emit_tokens(1)
+    exchange.engine.chains.start_attempt = mock.AsyncMock(side_effect=NoRouteError("no member"))
+    await wait_until(lambda: any(each.sink.sent_count == 3 for each in exchange.link.streams.values()))
+    exchange.link._channel.close()
+    response = await exchange.read_response()
+    assert count_tokens(response) == 3 and b"no scheduler has continued" in response
+    await require_payment(exchange, registry, response, 3)
+
+
+async def test_withheld_call_is_computed_again(monkeypatch, exchange, registry):
+    call = '<tool_call>{"name": "add", "arguments": {"%s": 1'
+    texts = ["Yes.", call % "lost", "Yes.", call % "continued", "}}</tool_call>"]
+    fields = script_tool_call(monkeypatch, texts, is_strict=True)
+    monkeypatch.setattr("shardex.gateway.frontend.completions.needs_selector", lambda *_: False)
+    (await exchange.start_stream(max_tokens=3, return_token_ids=False, **fields)).emit_tokens(1)
+    attempt = await lose_link(exchange, 2)
+    assert len(attempt.request.continuation.token_ids) == 1
+    attempt.emit_tokens(2)
+    response = await exchange.read_response()
+    assert b"lost" not in response and b"continued" in response and response.count(b"Yes.") == 1
+    await require_payment(exchange, registry, response, 3)
+
+
+@pytest.mark.parametrize("is_convicted", [False, True])
+async def test_streamed_call_is_completed_unless_an_earlier_member_is_convicted(
+    monkeypatch, exchange, registry, is_convicted
+):
+    exchange.engine.chains.get_member = {MEMBER_ID: mock.Mock(is_convicted=is_convicted)}.get
+    await exchange.start_stream(max_tokens=2, return_token_ids=False, **script_tool_call(monkeypatch, CALL_TEXTS))
+    (await lose_link(exchange, 1)).emit_tokens(1)
+    response = await exchange.read_response()
+    arguments = b"".join(re.findall(rb'"arguments":"(.*?)"}}]', response))
+    assert arguments == (rb"{\"x\": 1" if is_convicted else rb"{\"x\": 1}")
+    assert (b"a member was convicted" in response) == is_convicted
+    await require_payment(exchange, registry, response, 1 if is_convicted else 2)
+
+
+@pytest.mark.parametrize("is_convicted", [False, True])
+async def test_finished_call_is_sent_without_its_scheduler_unless_a_member_is_convicted(
+    monkeypatch, exchange, registry, is_convicted
+):
+    fields = script_tool_call(
+        monkeypatch, ["Yes.", '<tool_call>{"name": "add", "arguments": {}}</tool_call>'], is_strict=True
+    )
+    attempt = await exchange.start_stream(max_tokens=2, return_token_ids=False, **fields)
+    exchange.frontend.node.trust._convicted_ids.update([MEMBER_ID] * is_convicted)
+    (stream,) = exchange.link.streams.values()
+    with mock.patch.object(stream, "handle_message"):  # Only the token arrives.
+        attempt.emit_tokens(1)
+        await wait_until(lambda: stream.sink.accepted_count == 2)
+        exchange.link._channel.close()
+        response = await exchange.read_response()
+    assert (b'"tool_calls"' in response, b"a member was convicted" in response) == (not is_convicted, is_convicted)
+    await require_payment(exchange, registry, response, 1 if is_convicted else 2)
