@@ -370,12 +370,13 @@ async def test_mask_is_requested_with_the_token_before_it_and_again_after_a_disc
 
     opening = messages.OpenStream(0, "", "", [5], 3, Sampling(), False, True, False, [9], options, [])
     sink = MessageSink(opening, "id", b"", mock.Mock(send=answer_query))
+    await sink.compute_mask([])
     sink.add_token(1)
-    assert queries == [[1]] and await sink.compute_mask([1]) == bytes([1])
+    assert queries == [[], [1]] and await sink.compute_mask([1]) == bytes([1])
     sink.add_token(2)
     sink.discard_tokens(1)
     assert await sink.compute_mask([1]) == bytes([1])
     sink.add_token(3)
     assert await sink.compute_mask([1, 3]) == bytes([1, 3])
     sink.add_token(4)  # The last one needs no mask after it.
-    assert queries == [[1], [1, 2], [1], [1, 3]]
+    assert queries == [[], [1], [1, 2], [1], [1, 3]]

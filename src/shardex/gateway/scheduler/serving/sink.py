@@ -64,7 +64,7 @@ class MessageSink:
         # A mask is requested with the token before it, so its round trip overlaps with the members' step.
         prefetches_masks = opening.selector and opening.selector.is_constrained and not opening.is_fully_verified
         self._max_prefetched_count = opening.max_tokens - 1 if prefetches_masks else 0
-        self._masked_ids: list[int] = []  # The output before the latest mask.
+        self._masked_ids: list[int] | None = None  # The output before the latest mask.
         self._prefetched_mask: asyncio.Future[messages.StreamMessage | None] | None = None
 
     def report_start(self) -> None:
@@ -96,7 +96,7 @@ class MessageSink:
             return False
         if token_id in self._stop_token_ids:
             return False
-        if self._token_count <= self._max_prefetched_count:
+        if self._masked_ids is not None and self._token_count <= self._max_prefetched_count:
             self._masked_ids.append(token_id)
             self._prefetched_mask = self._query_mask(self._masked_ids)
         return True
