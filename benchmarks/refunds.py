@@ -43,6 +43,7 @@ from shardex.store.connect import open_store
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
 from shardex.store.interface import Entry, Selector, split_into_batches
 from shardex.store.table import Table
+from shardex.store.versions import require_current_format
 from shardex.trust.identity import Role
 from tests.accounting.simulation import MemoryStore, StoreClient
 from tests.ledger.builders import create_job
@@ -135,6 +136,7 @@ async def generate_history(options):
 
 
 async def load_history(store, history, holder_ids):
+    await require_current_format(store)
     last_revision, now_s = history.segments[-1].span.last_revision, time.time()
     state = layout.ArchiveState({HISTORY_WRITER_ID: last_revision})
     values = {layout.ARCHIVE_KEY: state, layout.REVISION_OFFSET_KEY: last_revision}
@@ -279,7 +281,7 @@ async def measure_refunds(options, resources, history):
 
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--history-dir", type=Path, required=True, help="takes 360 bytes per receipt")
+    parser.add_argument("--history-dir", type=Path, required=True, help="takes about 240 bytes per receipt")
     parser.add_argument("--receipts", type=int, default=18_000_000, help="in the history")
     parser.add_argument("--members", type=int, default=6000 - CHEATER_COUNT, help="besides the cheaters")
     parser.add_argument("--accounts", type=int, default=1000, help="with Zipf popularity")

@@ -8,7 +8,7 @@ The checkpoint rewrote every member, which ended at 15,000 members. A balance qu
 ## Method
 
 `benchmarks/ledger_traffic.py` runs the production code on a virtual clock and counts bytes; [ledger-polls.md](ledger-polls.md) describes it. Each figure is from one run on one core of a
-machine whose other cores were busy. Bytes repeat within 2%, but CPU times only within 25%. The benchmark has no sockets, so it omits the store client's CPU, and the registry's traffic.
+machine whose other cores were busy. CPU times of one build varied by 25%. The benchmark has no sockets, so it omits the store client's CPU, and the registry's traffic.
 
 What etcd sends is modelled from those bytes. Three real nodes, at 150 requests/s with 10 gateways, reported 1.06 MB/s to clients and 1.47 to peers, where the model gave 1.3 and 1.7.
 
@@ -87,5 +87,5 @@ The archiver needs 0.4 cores at 6,000/s; its lower figure includes up to 5 s of 
 I expected the second change to shorten the loop too. It did not, because the loop waits for memory: a job touches about 15 objects of a random member, and dictionary lookups were the largest cost after the interpreter.
 The next gain is fewer interim records, which are two thirds of the loop, or dividing members among processes. The state before and after these changes was equal, batch by batch, on 60 random histories.
 
-**Two faults that only the large runs showed.** Above 8,000 waiting batches every coordinator archived, and they raced once a minute; one other coordinator now takes the work and keeps it.
+**Two faults that only the large runs showed.** Above 8,000 waiting batches every coordinator archived, and they raced; one other coordinator now takes the work and keeps it.
 With 256 gateways the log reader's window was one batch per writer, so it made a round trip per batch and never finished a round.
