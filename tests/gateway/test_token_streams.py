@@ -311,6 +311,7 @@ def shorten_flush_timeout(monkeypatch):
 
 
 async def simulate_streams(seed, max_outage_s):
+    random.seed(seed)  # For the jitter of retries.
     errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
     await (simulation := Simulation(seed, max_outage_s)).run()
