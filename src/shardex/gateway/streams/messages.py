@@ -19,7 +19,7 @@ HEARTBEAT_INTERVAL_S = 0.5
 RELEASE_LEASE_S = 2.0
 MAX_UNPACED_STREAM_COUNT = 16
 TICK_PER_STREAM_S = 0.0005
-MAX_TICK_S = 0.1
+MAX_TICK_S = 0.25  # A token may be this much later, which comes out of the first token's 2 s.
 
 
 def compute_tick_s(stream_count: int) -> float:
