@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from shardex.accounting.service import create_reader
-from shardex.errors import NoRouteError
+from shardex.errors import NoRouteError, UnavailableError
 from tests.api.harness import MEMBER_ID
 from tests.api.test_billing import (  # noqa: F401
     TOKEN_COUNT,
@@ -63,6 +63,22 @@ async def test_stream_that_has_all_its_tokens_needs_no_continuation(exchange, re
     response = await exchange.read_response()
     assert count_tokens(response) == TOKEN_COUNT and response.endswith(b"[DONE]\n\n") and len(exchange.attempts) == 1
     await require_payment(exchange, registry, response, TOKEN_COUNT)
+
+
+async def test_stream_whose_scheduler_has_no_holder_left_is_continued(exchange, registry):
+    attempt, start_attempt = await exchange.start_stream(max_tokens=3), exchange.engine.chains.start_attempt
+
+    async def start_continuation(model, request, *arguments):
+        if not request.continuation:
+            raise NoRouteError("no member")
+        return await start_attempt(model, request, *arguments)
+
+    exchange.engine.chains.start_attempt = start_continuation
+    attempt.end(UnavailableError("the member has failed"))
+    (await exchange.wait_for_attempt(1)).emit_tokens(2)
+    response = await exchange.read_response()
+    assert count_tokens(response) == 3 and response.endswith(b"[DONE]\n\n")
+    await require_payment(exchange, registry, response, 3)
 
 
 async def test_continuation_is_repeated_after_a_refusal(exchange, registry):

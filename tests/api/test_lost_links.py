@@ -9,6 +9,7 @@ import pytest
 
 from shardex.accounting.closes import Closes
 from shardex.accounting.history import History
+from shardex.accounting.service import create_reader
 from shardex.accounting.writer import LedgerWriter
 from shardex.errors import LeaseExpiredError, RevokedError
 from shardex.gateway.frontend import server
@@ -86,6 +87,28 @@ async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatc
     assert b"lost the gateway" in await exchange.read_response()
     assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (0, 0)
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+async def test_answer_that_is_lost_with_its_scheduler_earns_nothing(monkeypatch, exchange, registry, closer, is_fenced):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
+    attempt = await exchange.send_request(max_tokens=5)
+    with drop_messages(get_scheduler_end(exchange).channel, messages.StreamResult):
+        attempt.emit_tokens(5)
+        await wait_until(lambda: exchange.final_records and not exchange.engine._waiters)
+    if is_fenced:
+        exchange.writing.cancel()
+        await exchange.engine.writer.close()
+    reader = create_reader(registry.store, registry, endpoint=None)
+    with disconnect_gateways(exchange):
+        assert b"lost the gateway" in await exchange.read_response()
+        await wait_until(lambda: not exchange.link._awaited_records)
+        assert await read_net_credits(exchange, registry) == (0, 0)
+        assert not any(job.credit for job in (await reader.get_request(attempt.request.request_id)).jobs)
+    if not is_fenced:  # The scheduler gets the close too, and repeats the reversal.
+        assert await read_provisional_charges(exchange, registry) == []
+        assert await read_net_credits(exchange, registry) == (0, 0)
+    assert (await reader.check_conservation()).is_conserved
 
 
 async def test_answer_that_is_never_closed_is_orphaned(monkeypatch, exchange, registry):

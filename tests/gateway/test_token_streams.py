@@ -46,6 +46,7 @@ class History:
     stop_count: int  # The tokens up to a stop string.
     delivered_ids: list[int] = dataclasses.field(default_factory=list)
     is_successful: bool = False
+    is_reversed: bool = False  # By the front end's own gateway.
     charged_count: int = 0  # Of a buffered output.
     response_count: int = 0  # The tokens that the response's record pays for.
     # By request ID: the tokens that earlier schedulers pay for, and the last one that this request does.
@@ -170,6 +171,11 @@ class Simulation:
 
     async def close_stream(self, checkpoint):
         """The edge digests of the simulation are the position count."""
+        if not checkpoint.attempts:
+            history = self.histories[checkpoint.prompt_token_ids[0]]
+            assert history.is_buffered and not history.is_successful, "the charge of a sent answer is reversed"
+            history.is_reversed = True
+            return None
         for attempt, inputs in zip(checkpoint.attempts, checkpoint.list_inputs(), strict=True):
             assert attempt.edge_digests == b"%d" % attempt.position_count
             assert inputs[1:] == list(range(attempt.position_count - 1))
@@ -298,6 +304,7 @@ def check_history(history, is_link_restored):
         is_sent = history.is_sent.result() if history.is_sent else False
         assert is_sent == history.is_successful or (is_sent is None and not is_link_restored)
         assert not history.is_successful or history.charged_count == delivered_count
+        assert not (history.is_reversed and history.is_successful)
     else:
         assert sorted(index for each in history.paid_ranges.values() for index in range(*each)) == history.delivered_ids
         assert history.scheduler_count == delivered_count or not is_link_restored

@@ -58,6 +58,11 @@ def create_close(
     return record
 
 
+def create_reversal(previous: LoggedRequest | None) -> RequestRecord | None:
+    """Return the close of a buffered answer that never reached its front end, or None if that is not charged."""
+    return previous.record.create_reversal(previous.revision) if previous and previous.record.is_provisional else None
+
+
 def _get_ticket_id(job: JobRecord) -> bytes:
     return job.signed_receipt.receipt.ticket_id
 

@@ -83,7 +83,7 @@ class LedgerState:
         for request in packed.requests:
             if not request.flags & REVERSAL_FLAG:
                 self._apply_request(request, unpacker, writer_id, max_job_count)
-            elif reversed_charge := self.provisional_charges[writer_id].pop(unpack_id(request.request_id), None):
+            elif reversed_charge := self._pop_charge(unpack_id(request.request_id)):
                 self._reverse_charge(reversed_charge)
                 self.adopted_tickets.finalize_charge(unpack_id(request.request_id), is_reversed=True)
         for request_id in batch.sent_request_ids:
@@ -163,6 +163,10 @@ class LedgerState:
                         self.accounts[TREASURY_ACCOUNT_ID].spent_credit += credit
                         self.record_payment(member_id, charge.revision, TREASURY_ACCOUNT_ID, credit)
         return request_ids
+
+    def _pop_charge(self, request_id: str) -> ProvisionalCharge | None:
+        """Its own writer may reverse a charge, and so may its front end's. Only the first reversal counts."""
+        return next((each.pop(request_id) for each in self.provisional_charges.values() if request_id in each), None)
 
     def _reverse_charge(self, charge: ProvisionalCharge) -> None:
         for member_id, credit in self._refund_charge(charge):

@@ -5,7 +5,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ConvictedOutputError, UnavailableError
+from shardex.errors import ConvictedOutputError, NoRouteError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.request import STALLED_COMMIT_DURATION_S, OversizedRequestError
@@ -64,6 +64,7 @@ class TokenStream:
         self._discard_count = 0
         self._request_id, self._process_id = "", b""
         self._attempts: list[AttemptCheckpoint] = []
+        self._is_output_ready = self._has_lost_charge = False  # Of a buffered output.
         self._is_validated = self._is_complete = self._is_aborted = self._is_interrupted = False
 
     async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
@@ -124,6 +125,7 @@ class TokenStream:
     def interrupt(self, error: StreamInterruptedError) -> None:
         """End the stream without the scheduler's result, once the tokens that it has received are sent."""
         if not self._attempts:
+            self._has_lost_charge = self._is_output_ready and self._machine.accepts_event(Event.RESULT)
             self.fail(error)
         elif self._machine.accepts_event(Event.RESULT):
             self._is_interrupted = True
@@ -136,9 +138,10 @@ class TokenStream:
             self._set_result(error)
 
     def get_checkpoint(self) -> Checkpoint | None:
-        """Call after `run`. Return None unless this stream has sent a token."""
+        """Call after `run`. Return None unless this stream has sent a token, or may be charged for an unsent output."""
         choice, attempts = self._choice, [attempt for attempt in self._attempts if attempt.token_ids]
-        if not attempts or self.sink.sent_count <= (choice.continuation.paid_count if choice.continuation else 0):
+        paid_count = choice.continuation.paid_count if choice.continuation else 0
+        if not (self._has_lost_charge or (attempts and self.sink.sent_count > paid_count)):
             return None
         return Checkpoint(
             self._request_id,
@@ -174,10 +177,9 @@ class TokenStream:
             case messages.StreamResult() if machine.apply_event(Event.RESULT):
                 self._handle_result(message)
             case messages.StreamStarted() if machine.apply_event(Event.START):
-                self._request_id = message.request_id
+                self._request_id, self._process_id = message.request_id, message.process_id
                 self._on_request_id(message.request_id, True)
             case messages.AttemptStarted():
-                self._process_id = message.process_id
                 self._attempts.append(AttemptCheckpoint(message.ticket))
             case messages.EndOutput() if machine.apply_event(Event.END):
                 self._ending = self._start_task(self._end_output(message.is_complete))
@@ -215,6 +217,8 @@ class TokenStream:
             error = OversizedRequestError(str(error))
         elif isinstance(error, UnavailableError) and result.failure_kind is FailureKind.TEMPORARY:
             error.is_during_takeover = True
+            error = StreamInterruptedError(error)
+        elif isinstance(error, NoRouteError) and self._attempts:  # Another partition may have the block.
             error = StreamInterruptedError(error)
         elif result.failure_kind is FailureKind.INTERNAL:
             error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
@@ -264,7 +268,7 @@ class TokenStream:
         if sink.is_ready:
             await sink.is_ready.wait()
         if sink.is_buffered:
-            self._ready_at_s = get_monotonic_s()
+            self._ready_at_s, self._is_output_ready = get_monotonic_s(), True
             self._link.send(messages.OutputReady(self.stream_id, sink.accepted_count))
         else:
             self._is_complete = is_complete

@@ -26,7 +26,7 @@ class Checkpoint:
     manifest: VerifiedManifest
     prompt_token_ids: list[int]
     max_tokens: int
-    attempts: list[AttemptCheckpoint]  # Each has a token.
+    attempts: list[AttemptCheckpoint]  # Each has a token. A buffered output, which was not sent, has none.
     sent_count: int  # It is final, and includes the tokens of `continuation`.
     continuation: Continuation | None = None
 

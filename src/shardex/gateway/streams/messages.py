@@ -112,12 +112,12 @@ class StreamStarted(StreamMessage):
     """The request is funded, and its members have reserved its jobs."""
 
     request_id: str
+    process_id: bytes
 
 
 class AttemptStarted(StreamMessage):
     """It precedes the first token of each attempt, unless the output is buffered."""
 
-    process_id: bytes
     ticket: Ticket
 
 

@@ -26,7 +26,7 @@ from shardex.gateway.scheduler.running.pricing import (
     price_attempts,
 )
 from shardex.gateway.streams.checkpoint import Checkpoint
-from shardex.ledger.closing import DeliveredAttempt, create_close
+from shardex.ledger.closing import DeliveredAttempt, create_close, create_reversal
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import Disposition, RequestRecord
 from shardex.ledger.segment import LoggedRequest
@@ -47,6 +47,8 @@ class Closer:
     async def close_stream(self, model: Model, checkpoint: Checkpoint) -> RequestRecord | None:
         """Return the final record, whichever gateway wrote it, or None if the close has expired."""
         close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id)
+        if not checkpoint.attempts:
+            return await self._closes.write_close(close, _reverse_charge)
         stream = _LostStream(model, checkpoint, self._writer, self._auditor)
         self._unwritten.add(close)
         try:
@@ -60,6 +62,10 @@ class Closer:
                 del stream.unsaved_routes[ticket_id]
                 await self._closes.write_close(close, stream.create_record)
         return close.record
+
+
+async def _reverse_charge(previous: LoggedRequest | None) -> RequestRecord | None:
+    return create_reversal(previous)
 
 
 class _LostStream:

@@ -68,11 +68,11 @@ class MessageSink:
         self._prefetched_mask: asyncio.Future[messages.StreamMessage | None] | None = None
 
     def report_start(self) -> None:
-        self._send(Event.START, messages.StreamStarted(self.stream_id, self.request_id))
+        self._send(Event.START, messages.StreamStarted(self.stream_id, self.request_id, self._process_id))
 
     def start_attempt(self, ticket: Ticket) -> None:
         if not self.is_buffered:
-            self._send(Event.OUTPUT, messages.AttemptStarted(self.stream_id, self._process_id, ticket))
+            self._send(Event.OUTPUT, messages.AttemptStarted(self.stream_id, ticket))
 
     def add_token(self, token_id: int, edge_digests: bytes = b"") -> bool:
         if not (self._may_withhold_tokens or self.is_buffered):
