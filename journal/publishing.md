@@ -65,6 +65,22 @@ Equal layer counts are wrong for small models: SmolLM2-135M's output head costs 
 decode step. Giving each next layer to the cheapest block yields 10, 9, 9, 2, a maximum of 10 layer costs where 8, 8, 7,
 7 has 15. A long prefill runs the head once, so there the last member is underused. Decode steps were preferred.
 
+Time alone ignores the embedding and idle experts, so the first block was the largest, and it decides which machines can
+hold a whole chain: 2.46 GiB with 8 GiB of memory, and 5.12 GiB with 16. From 2³¹ parameters, a block's cost is now the larger
+of its shares of time and of size. The figures are computed; time is the slowest block's, in layers.
+
+| Model | Layers before | Now | Largest block in Q4, GiB | Time |
+|---|---|---|---|---|
+| Qwen3-30B-A3B | 7, 7, 7, 7, 7, 6, 6, 1 | 6, 7, 7, 7, 7, 6, 6, 2 | 2.60 to 2.29 | 7.0 to 7.5 |
+| Llama 3.3 70B | 11, 10, 10, 10, 10, 10, 10, 9 | 9, 11, 11, 10, 10, 10, 10, 9 | 5.97 to 5.07 | 11 |
+| Qwen3-32B | 9, 8, 8, 8, 8, 8, 8, 7 | 7, 9, 9, 8, 8, 8, 8, 7 | 3.07 to 2.56 | 9 |
+| Qwen3-8B | 10, 10, 10, 6 | 8, 11, 10, 7 | 1.63 to 1.42 | 10 to 11 |
+| Qwen3-235B-A22B | 12 seven times, 10 | The same | 16.26 | 12.8 |
+
+Six layers in every block of Qwen3-30B-A3B looked better, on the guess that a batch reads most experts, which would make the head
+cheaper than one layer. That was wrong. With random Q4 weights on one thread (medians of 6 alternating steps), a layer took 1.5, 4.5 and
+14.7 ms for 1, 4 and 16 streams, and the head 7.3, 3.6 and 4.4 times as long. The last block's decode step would take 10.4 layers' time, to save 0.02 GiB.
+
 ## Wrong guesses
 
 - The Hub client's `OverflowError` with a large `HF_HUB_ETAG_TIMEOUT` looked like a bug in `huggingface_hub`. It is in

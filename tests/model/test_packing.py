@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.manifest.merkle import compute_root, hash_leaf
-from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, RopeScaling
-from shardex.model.checkpoints import hub
+from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, Experts, RopeScaling
+from shardex.model.checkpoints import hub, packing
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.checkpoints.packing import PackingOptions, pack_model
@@ -138,6 +138,24 @@ def test_output_head_counts_toward_the_last_block():
     smollm2 = Architecture(576, 1536, 30, 9, 3, 64, 49152, 8192, 1e-5, 1e5)
     assert list(map(len, partition_layers(smollm2, 4))) == [10, 9, 9, 2]
     assert list(map(len, partition_layers(replace(smollm2, vocabulary_size=1 << 20), 8))) == [5, 4, 4, 4, 4, 4, 4, 1]
+
+
+def test_large_model_is_balanced_by_size_as_well():
+    llama_70b = Architecture(8192, 28672, 80, 64, 8, 128, 128256, 8192, 1e-5, 5e5)
+    assert list(map(len, partition_layers(llama_70b, 8))) == [9, 11, 11, 10, 10, 10, 10, 9]
+    qwen3_30b = Architecture(2048, 768, 48, 32, 4, 128, 151936, 8192, 1e-6, 1e6)
+    qwen3_30b = replace(qwen3_30b, family="qwen3_moe", experts=Experts(128, 8, True))
+    assert list(map(len, partition_layers(qwen3_30b, 8))) == [6, 7, 7, 7, 7, 6, 6, 2]
+
+
+def test_previous_manifest_keeps_its_division_of_layers(tmp_path, monkeypatch):
+    write_standin(tmp_path, "small", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(packing, "partition_layers", lambda *_: [range(3), range(3, 5), range(5, 7), range(7, 8)])
+        previous = pack_directory(tmp_path).manifest
+    assert pack_directory(tmp_path).manifest != previous
+    assert pack_directory(tmp_path, previous=previous.content).manifest == previous
+    assert len(pack_directory(tmp_path, previous=previous.content, block_count=5).manifest.content.blocks) == 5
 
 
 def test_memory_does_not_grow_with_the_model(directory):

@@ -1,6 +1,7 @@
 """Which tensors each block holds, and how layers are divided among blocks."""
 
 import itertools
+import math
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry, Manifest
@@ -10,6 +11,8 @@ from shardex.model.kernels.program import KV_SCALE_SIZE_BYTES, PANEL_WIDTH, pad_
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 OUTPUT_HEAD_NAME = "lm_head.weight"
+# With fewer parameters, every block fits the smallest member, so balancing sizes would only cost time.
+_MIN_SIZE_BALANCED_PARAMETER_COUNT = 1 << 31
 
 Shapes = dict[str, tuple[int, ...]]
 
@@ -105,16 +108,26 @@ def _get_mlp_names(architecture: Architecture, expert_index: int) -> tuple[str, 
 def partition_layers(architecture: Architecture, block_count: int) -> list[range]:
     """Divide the layers into `block_count` non-empty blocks so that the largest cost is minimal.
 
-    A block's cost is its multiplications per generated token. The output head counts; the embedding is a lookup.
+    A block's cost is its share of the model's time or, if that is larger, of a large model's size. Time is counted in
+    multiplications per generated token, which include the output head, but neither the embedding nor idle experts.
     """
-    if block_count > architecture.layer_count:
-        raise InvalidInputError(f"block_count={block_count} exceeds layer_count={architecture.layer_count}")
-    layer_cost = architecture.layer_parameter_count + 2 * architecture.hidden_size  # With the two norms.
-    head_costs = [0] * (block_count - 1) + [architecture.vocabulary_size * architecture.hidden_size]
+    layer_count = architecture.layer_count
+    if block_count > layer_count:
+        raise InvalidInputError(f"block_count={block_count} exceeds layer_count={layer_count}")
+    head_size = architecture.vocabulary_size * architecture.hidden_size  # Also the embedding's.
+    layer_size = sum(map(math.prod, _get_layer_shapes(architecture, list_mlp_names(architecture)).values()))
+    layer_time = architecture.layer_parameter_count + 2 * architecture.hidden_size  # With the two norms.
+    total_size, total_time = layer_count * layer_size + 2 * head_size, layer_count * layer_time + head_size
     layer_counts = [1] * block_count
-    for _ in range(architecture.layer_count - block_count):
-        index = min(range(block_count), key=lambda index: layer_counts[index] * layer_cost + head_costs[index])
-        layer_counts[index] += 1
+
+    def compute_next_cost(index: int) -> float:
+        count, is_last = layer_counts[index] + 1, index == block_count - 1
+        time_share = (count * layer_time + is_last * head_size) / total_time
+        size_share = (count * layer_size + ((index == 0) + is_last) * head_size) / total_size
+        return max(time_share, size_share) if total_size >= _MIN_SIZE_BALANCED_PARAMETER_COUNT else time_share
+
+    for _ in range(layer_count - block_count):
+        layer_counts[min(range(block_count), key=compute_next_cost)] += 1
     return [range(*bounds) for bounds in itertools.pairwise(itertools.accumulate(layer_counts, initial=0))]
 
 

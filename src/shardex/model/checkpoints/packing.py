@@ -64,7 +64,7 @@ class PackingOptions(NamedTuple):
     quantization: Quantization | None = None
     draft_directory: Path | None = None
     wire_dtype: WireDtype | None = None  # See `_select_contract`.
-    # If the weights and config.json are those of this manifest, its architecture and contract are kept, and so its ID.
+    # If the weights and config.json are those of this manifest, its architecture, blocks and contract are kept.
     previous: Manifest | None = None
     kv_dtype: KvDtype = DEFAULT_KV_DTYPE
 
@@ -104,7 +104,7 @@ def pack_model(
     if text_settings := checkpoint.config.text_settings:
         metadata_files["config.json"] = PackedFile(msgspec.json.encode(text_settings), [])
     contract = _select_contract(checkpoint, options)
-    layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options, contract))
+    layer_ranges = _select_layer_ranges(checkpoint, options, contract)
     files = {
         f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers, contract)
         for index, layers in enumerate(layer_ranges)
@@ -200,6 +200,19 @@ def _select_contract(checkpoint: Checkpoint, options: PackingOptions) -> Numeric
         max_input_rms=max_rms,
         quantization=options.quantization or msgspec.UNSET,
     )
+
+
+def _select_layer_ranges(checkpoint: Checkpoint, options: PackingOptions, contract: NumericContract) -> list[range]:
+    """Earlier releases divided a large model's layers differently, so the previous manifest's division is kept."""
+    architecture, previous = checkpoint.config.architecture, options.previous
+    block_count = _select_block_count(checkpoint, options, contract)
+    if (
+        previous
+        and len(previous.blocks) == block_count
+        and _is_same_except_context(previous.architecture, architecture)
+    ):
+        return [range(block.start_layer, block.stop_layer) for block in previous.blocks]
+    return partition_layers(architecture, block_count)
 
 
 def _select_block_count(checkpoint: Checkpoint, options: PackingOptions, contract: NumericContract) -> int:
