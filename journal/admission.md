@@ -1,5 +1,7 @@
 # One feedback limit on a gateway's admitted work
 
+Its rules of admission, pacing and routing are superseded by [the cost model](cost-model.md) and [chains](lasting-chains.md).
+
 ## Problem
 
 Under overload, 18% of the admitted `full` requests were late, and journal/scheduling.md did not know why. Refusals were not timed.

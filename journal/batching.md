@@ -1,6 +1,7 @@
 # Making 750 members share 32 cores
 
 `frames.md` supersedes this entry's message format and size thresholds.
+Its rules of admission, pacing and routing are superseded by [the cost model](cost-model.md) and [chains](lasting-chains.md).
 
 All figures: 32 vCPUs, etcd, 40 `tiny` models, 750 members, 8 cheaters, `short`, 8 gateways unless stated.
 

@@ -1,5 +1,7 @@
 # Scheduling, admission and the cost of a chat request
 
+Its rules of admission, pacing and routing are superseded by [the cost model](cost-model.md) and [chains](lasting-chains.md).
+
 ## Problem
 
 Members ran prompts in turn and in whole steps, so 120 long prompts all finished late, and a stream waited seconds behind one

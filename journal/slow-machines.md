@@ -1,5 +1,7 @@
 # Why a co-op on separate machines missed deadlines while its cores idled
 
+Its rules of admission, pacing and routing are superseded by [the cost model](cost-model.md) and [chains](lasting-chains.md).
+
 [An eighth of the co-op](../docs/scale.md) had 94.7% on time at 80 `full` requests/s, with 37% of its cores busy.
 [End-to-end comparisons](scale-protocol-2.md) had found no cause, because the machines varied more than the variants.
 So a temporary patch made each gateway log every refusal's reason, and every attempt's route, relayed edges and step times.

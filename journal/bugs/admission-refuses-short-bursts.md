@@ -1,6 +1,6 @@
 # Admission refuses bursts of short requests
 
-**Open.** Found by a benchmark of 750 members, which served 1,357 to 1,919 of 2,012 `short` requests/s.
+Found by a benchmark of 750 members, which served 1,357 to 1,919 of 2,012 `short` requests/s.
 
 **Reproduction.** On 3 cores of a busy machine, whose speed moved by a quarter between runs:
 
@@ -23,4 +23,7 @@ The deadlines' own pressure stayed at 0.3 or less. The gateway used 3.2 to 3.8 m
 It served more in five of six phases, but made up to 9% of the admitted requests late, so it was not kept. Time in the
 socket's queue precedes admission, and only the loop's delay shows it. More gateways should avoid the refusals.
 
-**Test.** `test_burst_of_short_requests_that_are_on_time_is_admitted` in `tests/gateway/test_admission.py`, an expected failure.
+**Fix.** A burst may delay the loop by 70 ms, and only a delay that lasts for seconds is held to 45 ms. While the limit refuses requests, the loop's delay also counts
+against each first token's deadline, which the attempt above lacked. See [the cost model](../cost-model.md). The reproduction on real processes was not repeated.
+
+**Test.** `test_burst_of_short_requests_that_are_on_time_is_admitted` in `tests/gateway/test_admission.py`.

@@ -1,6 +1,6 @@
 # Admitted requests are late under overload
 
-**Open.** Found by the [overload benchmarks](../admission.md#at-full-size): 90 to 98% of the admitted requests were on time.
+**Partly fixed.** Found by the [overload benchmarks](../admission.md#at-full-size): 90 to 98% of the admitted requests were on time.
 
 **Reproduction.** On 3 cores of a busy machine, `benchmarks/inference.py mixed:25:45 --check-fraction 0.003 --
 --standin-count 7 --members 60 --gateways 1` made 11 of 475 and 9 of 369 admitted requests late.
@@ -25,4 +25,11 @@ local models. The command ran for 30 s, alternately, on 3 cores of a busy machin
 The latest requests became less late, but the counts overlap, so it was not kept. The last variant is the most promising, but has one run, and a stale speed would refuse
 long prompts for as long as short requests keep the gateway busy. It needs a speed that recovers without a long prompt.
 
-**Test.** `test_long_prompts_of_models_that_share_a_core_are_on_time` in `tests/gateway/test_admission.py`, an expected failure.
+**Fix for long prompts.** The [cost model](../cost-model.md) fits how much contention stretches the recent prompts of all routes, and the fit decays without samples. A prompt must also
+fit the scheduler's limit whole, so an idle scheduler admits two of 8,000 tokens at once.
+
+**What remains.** An idle scheduler admits a burst worth about 3 s of one core before it has measured any delay. With under two cores per scheduler, some of that burst is late.
+A scheduler also sees none of the time that a request has spent at another gateway.
+
+**Tests.** `test_long_prompts_of_models_that_share_cores_are_on_time_from_the_start` in `tests/gateway/test_admission.py`, and the expected failure
+`test_first_requests_of_a_sudden_overload_are_on_time_on_a_slow_core`.

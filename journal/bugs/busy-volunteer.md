@@ -1,6 +1,6 @@
 # A busy machine caused failovers
 
-**Partly fixed.** Found by [flaky tests](../flaky-tests.md), and reproduced by a model-run test of members: at the default
+Found by [flaky tests](../flaky-tests.md), and reproduced by a model-run test of members: at the default
 niceness, beside three busy loops per core, healthy members failed over.
 
 **Cause.** Such a member gets about 3% of a core, so a pass of 20 ms holds its event loop for over half a second. A
@@ -14,7 +14,7 @@ The reproduction passes, but on those cores it also passed once before the fix.
 
 **Cost.** A paused member delays those requests by 1.2 s instead of 0.45 s.
 
-**What remains.** Paced chains on loaded gateways keep the short timeout. There, first tokens already take
+**What remained.** Paced chains on loaded gateways kept the short timeout. There, first tokens already take
 [up to 1.2 s](../paused-members.md), so a longer wait would make requests late after a pause.
 
 **Tried for those chains.** A member that had answered a ping late, but within the longer wait, got that wait on every chain for 2 minutes. A paused member has no such
@@ -32,6 +32,8 @@ not finished after 165 s at the default, and one at 0 passed in 89 s. Presumably
 these tests. Beside 6 busy loops, one run at the default passed in 353 s, which is too slow for CI. They again count every failover from the co-op's start. `tests/e2e/test_families.py` still allows
 several resumptions, which has another cause: a neighbour may report a broken link first.
 
-**Tests.** `test_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one` in
-`tests/gateway/test_watchdog.py`. Its counterpart for paced chains under load is an expected failure. The first fix moved six tests
-of the ping timeout to paced chains, which left unpaced ones uncovered; they now run on both.
+**Last fix.** Every attempt now waits 0.75 s longer, and a paced stream 2.5 s. It leaves sooner only if the [cost model](../cost-model.md) predicts that just this keeps it on time,
+so a pause makes no first token late that the short timeout would have saved. The run with busy loops was not repeated.
+
+**Tests.** `test_prompt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one` and `test_prompt_leaves_a_silent_member_early_if_only_that_keeps_it_on_time` in
+`tests/gateway/test_watchdog.py`, on paced and unpaced routes.

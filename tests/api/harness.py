@@ -24,7 +24,7 @@ from shardex.cluster.processes import PortAllocator
 from shardex.gateway.frontend.server import Api, serve_api
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
-from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.demand import DemandMeter
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.serving.server import StreamServer

@@ -16,6 +16,7 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.frontend import access, large_bodies, ledger_routes
+from shardex.gateway.scheduler.admission.limit import BURST_LEVEL
 from shardex.gateway.scheduler.serving.fair_share import FairShare
 from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings
@@ -158,7 +159,7 @@ async def test_full_gateway_refuses_before_the_engine_and_reserves_a_share(gatew
         with pytest.raises(ApiError, match="limit of admitted work"):
             await bob.post_json("/v1/completions", COMPLETION_BODY)
         assert len(gateway.engine.requests) == 2
-        gateway.engine.admission.limit.max_level = 3
+        gateway.engine.admission.limit.max_level = BURST_LEVEL
         with pytest.raises(ApiError, match="share of 1"):
             await client.post_json("/v1/completions", COMPLETION_BODY)
         await bob.post_json("/v1/completions", COMPLETION_BODY)

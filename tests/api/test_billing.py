@@ -97,9 +97,11 @@ class Exchange:
             self.engine = engine = Engine(node)
         engine.is_changing_owner = lambda _: False
         engine.chains.prefixes.find_prefix.return_value = None
+        engine.chains.plan_route.return_value = None
         engine.chains.start_attempt = self._start_attempt
         engine.chains.admission.get_reservation = engine.admission.get_reservation
         engine.chains.admission.running_count = 0
+        engine.chains.admission.wait_for_recomputation = mock.AsyncMock()
         engine.chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=lambda *arguments: arguments[2])
         engine.auditor.judges.status.find_oversized_check.return_value = None
         engine.auditor.charges_screens = False

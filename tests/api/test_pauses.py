@@ -50,7 +50,7 @@ async def test_request_is_refused_if_no_coordinator_renews_the_lease(monkeypatch
 
 async def test_request_waits_for_the_backlog_of_a_pause(monkeypatch, exchange):
     refusals = [OverloadedError("the gateway is at its limit of admitted work")] * 3
-    monkeypatch.setattr(exchange.engine.admission.limit, "require_room", mock.Mock(side_effect=[*refusals, None]))
+    monkeypatch.setattr(exchange.engine.admission.planner, "require_room", mock.Mock(side_effect=[*refusals, None]))
     pause_gateway(monkeypatch, exchange.engine, 600)
     (await exchange.send_request(max_tokens=1)).emit_tokens(1)
     assert (await exchange.read_response()).startswith(b"HTTP/1.0 200")

@@ -1,241 +1,292 @@
-"""Admission control, against simulated cores that all models share and whose speed it does not know."""
+"""Admission, pacing and recomputation in a seeded simulation, and the bugs that earlier rules had."""
 
-import collections
-import contextlib
 import copy
-import random
-import types
+import itertools
+import time
 
 import pytest
 
-from shardex.errors import OverloadedError
-from shardex.gateway.scheduler.admission.control import (
-    INTERVAL_S,
-    MAX_LOOP_DELAY_S,
-    MIN_LOOP_DELAYING_COUNT,
-    AdmissionControl,
-)
+from shardex.chain.hop_times import HopTimes
+from shardex.gateway.scheduler.admission.costs import CostModel
+from shardex.gateway.scheduler.admission.frame_queue import FrameQueue
 from shardex.gateway.scheduler.admission.limit import BURST_LEVEL, LoadLimit
-from shardex.gateway.scheduler.admission.schedule import INITIAL_COST_PER_S, Deadlines
-from shardex.gateway.scheduler.running.chains import MAX_STREAM_BATCH_INTERVAL_S
+from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT, MAX_LASTING_LOOP_DELAY_S
+from shardex.gateway.scheduler.routing.member_state import MemberLoad
+from tests.gateway.scheduler_simulation import DEADLINES, Simulation
 
-DEADLINES = Deadlines()
-MODEL_COUNT = 20
-OUTPUT_TOKEN_COUNT = 100
-TOKENS_PER_S = 1000
-CAPACITY_PER_S = TOKENS_PER_S / OUTPUT_TOKEN_COUNT
-
-
-class SimulatedGateway:
-    """Chains are paced, and have 4 to 8 blocks. Once the cores are full, each block delays a step equally."""
-
-    def __init__(self, layout):
-        self.admission = AdmissionControl(DEADLINES)
-        self.layout = layout
-        self.now_s = self.round_trip_s = self.loop_delay_s = 0.0
-        self.added_latencies_s = collections.defaultdict(float)  # By model index.
-        self.running, self.ended = [], []
-        self.generator = random.Random(1)
-
-    def offer_request(self, model_index, account_id="account", prompt_token_count=24):
-        request = types.SimpleNamespace(request_id=object(), account_id=account_id, admitted_at_s=self.now_s)
-        request.manifest = types.SimpleNamespace(manifest_id=model_index)
-        request.prompt_token_ids = [0] * prompt_token_count
-        request.max_tokens = self.generator.randint(OUTPUT_TOKEN_COUNT // 2, OUTPUT_TOKEN_COUNT * 3 // 2)
-        request.issued_at_s, request.token_count, request.is_late = self.now_s, 0, False
-        request.block_count = 4 + model_index % 5
-        with contextlib.suppress(OverloadedError):
-            model = types.SimpleNamespace(manifest=request.manifest, layout=self.layout)
-            self.admission.admit_request(request, model)
-            member = types.SimpleNamespace(round_trip_s=self.round_trip_s)
-            self.admission.record_route(request, [member] * request.block_count)
-            self.running.append(request)
-            return True
-        return False
-
-    def offer_load(self, rate_per_s, duration_s, model_count=MODEL_COUNT):
-        """Return the share of the requests that was admitted."""
-        results = []
-        for _ in range(round(duration_s / INTERVAL_S)):
-            count = int(rate_per_s * INTERVAL_S + self.generator.random())
-            results += [self.offer_request(self.generator.randrange(model_count)) for _ in range(count)]
-            self.now_s += INTERVAL_S
-            for request in list(self.running):
-                self.deliver_token(request)
-            self.admission.update_limit(INTERVAL_S + self.loop_delay_s)
-        return sum(results) / len(results)
-
-    def deliver_token(self, request):
-        network_s = (request.block_count + 1) * self.round_trip_s / 2
-        compute_s = len(self.running) / TOKENS_PER_S * request.block_count / 6
-        latency_s = max(MAX_STREAM_BATCH_INTERVAL_S, network_s + compute_s)
-        latency_s += self.added_latencies_s[request.manifest.manifest_id]
-        if request.issued_at_s + latency_s > self.now_s:
-            return
-        request.issued_at_s += latency_s
-        self.admission.record_token(request, not request.token_count, latency_s, MAX_STREAM_BATCH_INTERVAL_S)
-        timeout_s = DEADLINES.first_token_s + request.token_count * (DEADLINES.token_interval_s + network_s)
-        request.is_late |= request.issued_at_s > request.admitted_at_s + timeout_s
-        request.token_count += 1
-        if request.token_count == request.max_tokens:
-            self.admission.release_request(request)
-            self.running.remove(request)
-            self.ended.append(request)
+CAPACITY_PER_S = 22  # Of one core, for the default lengths of `offer_load`.
+SHORT = {"prompt_token_count": 24, "max_tokens": 4}
 
 
 @pytest.fixture
-def gateway(model, monkeypatch):
-    gateway = SimulatedGateway(copy.copy(model.layout))
-    monkeypatch.setattr("shardex.gateway.scheduler.admission.control.get_monotonic_s", lambda: gateway.now_s)
-    return gateway
+def simulate(model, monkeypatch):
+    def create_simulation(parameter_count=None, **options):
+        layout = copy.copy(model.layout)
+        if parameter_count:
+            layout.parameter_counts = [parameter_count] * layout.block_count
+        simulation = Simulation(layout, **options)
+        monkeypatch.setattr(time, "clock_gettime", lambda _: simulation.now_s)
+        return simulation
+
+    return create_simulation
 
 
-@pytest.mark.parametrize("overload_factor", [3, 10])
-def test_lasting_overload_keeps_the_cores_busy_and_the_longest_chains_on_time(gateway, overload_factor):
-    gateway.offer_load(overload_factor * CAPACITY_PER_S, 30)
-    gateway.ended.clear()
-    gateway.offer_load(overload_factor * CAPACITY_PER_S, 60)
-    assert len(gateway.ended) > 0.9 * CAPACITY_PER_S * 60
-    assert sum(request.is_late for request in gateway.ended) <= 0.01 * len(gateway.ended)
-    assert gateway.admission.is_saturated
-    gateway.offer_load(CAPACITY_PER_S / 2, 5)
-    assert gateway.offer_load(CAPACITY_PER_S / 2, 10) == 1
-    assert not gateway.admission.is_saturated
+def compute_late_share(results):
+    requests = list(filter(None, results))
+    return sum(request.is_late or request.first_token_s > 100 for request in requests) / len(requests)
+
+
+def compute_refused_share(results):
+    return results.count(None) / len(results)
+
+
+@pytest.mark.parametrize("long_share", [0.0, 0.1])
+@pytest.mark.parametrize(("overload_factor", "slowdown", "seed"), [(3, 1.0, 0), (10, 1.5, 1)])
+def test_overload_keeps_the_cores_busy_and_the_admitted_requests_on_time(
+    simulate, overload_factor, slowdown, seed, long_share
+):
+    simulation = simulate(core_count=2.0, slowdown=slowdown, seed=seed)
+    capacity_per_s = 2 * CAPACITY_PER_S / slowdown
+    results = simulation.offer_load(overload_factor * capacity_per_s, 25, long_share=long_share)
+    assert simulation.busy_s > 0.85 * 2 * 25
+    simulation.offer_load(capacity_per_s / 3, 10)
+    assert compute_late_share([each for each in results if each and each.arrived_at_s > 2]) <= 0.01
+    assert compute_refused_share(simulation.offer_load(capacity_per_s / 3, 5)) == 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="admitted-requests-are-late: an idle scheduler admits a burst before it has measured any delay",
+)
+def test_first_requests_of_a_sudden_overload_are_on_time_on_a_slow_core(simulate):
+    simulation = simulate(slowdown=3.0)
+    results = simulation.offer_load(10 * CAPACITY_PER_S, 2)
+    simulation.advance_time(10)
+    assert compute_late_share(results) == 0
+
+
+def test_sudden_overload_of_short_requests_is_on_time(simulate):
+    simulation = simulate(slowdown=3.0)
+    results = simulation.offer_load(2000, 8, **SHORT)
+    simulation.advance_time(3)
+    assert compute_refused_share(results) > 0.5
+    assert compute_late_share(results) <= 0.01
 
 
 @pytest.mark.parametrize("round_trip_s", [0, 0.04])
-def test_new_gateway_refuses_nothing_below_capacity(gateway, round_trip_s):
-    gateway.round_trip_s = round_trip_s
-    assert gateway.offer_load((0.35 if round_trip_s else 0.8) * CAPACITY_PER_S, 60) == 1
+def test_new_scheduler_refuses_nothing_below_capacity(simulate, round_trip_s):
+    results = simulate(round_trip_s=round_trip_s).offer_load(0.7 * CAPACITY_PER_S, 40)
+    assert compute_refused_share(results) == 0
+    assert not any(request.is_late for request in results)
 
 
-def test_account_that_floods_all_models_does_not_lock_out_another(gateway):
-    gateway.offer_load(10 * CAPACITY_PER_S, 20)
-    for index in range(MODEL_COUNT):
-        assert gateway.offer_load(10 * CAPACITY_PER_S, 1) < 0.5
-        assert gateway.offer_request(index, "bystander")
+def test_idle_scheduler_never_paces_and_a_busy_one_sends_few_frames(simulate):
+    simulation = simulate(core_count=100)
+    requests = [simulation.offer_request(f"{index % 6}") for index in range(MAX_IDLE_REQUEST_COUNT)]
+    simulation.advance_time(100 * 0.005)
+    assert all(request.is_done for request in requests)
+    simulation.offer_load(2 * CAPACITY_PER_S, 20)
+    pass_count = simulation.pass_count
+    results = simulation.offer_load(2 * CAPACITY_PER_S, 10)
+    assert (simulation.pass_count - pass_count) / len(results) < 25  # Alone, a request takes about 250.
 
 
-def test_surging_model_does_not_lock_out_others_of_the_same_account(gateway):
-    gateway.offer_load(10 * CAPACITY_PER_S, 20, model_count=1)
-    for index in range(1, MODEL_COUNT):
-        assert gateway.offer_load(10 * CAPACITY_PER_S, 1, model_count=1) < 0.5
-        assert gateway.offer_request(index)
+def test_streams_of_a_single_chain_are_not_held_to_the_interval(simulate):
+    simulation = simulate(model_count=1, chain_count=1, core_count=100)
+    requests = [simulation.offer_request() for _ in range(64)]
+    simulation.advance_time(100 * 0.02)
+    assert all(request.is_done for request in requests)
 
 
-@pytest.mark.parametrize(("parameter_count", "slow_model_count"), [(200_000, 1), (300_000_000, MODEL_COUNT)])
-def test_one_slow_model_or_large_ones_do_not_lower_the_limit(gateway, parameter_count, slow_model_count):
-    gateway.layout.parameter_counts = [parameter_count] * gateway.layout.block_count
-    gateway.offer_load(CAPACITY_PER_S / 2, 10, model_count=3)
-    gateway.added_latencies_s.update(dict.fromkeys(range(slow_model_count), 1.0))
-    gateway.offer_load(CAPACITY_PER_S / 2, 10, model_count=3)
-    assert gateway.admission.limit.max_level == BURST_LEVEL
+def test_token_budget_overlaps_frames_so_that_one_chain_uses_all_of_its_members(simulate):
+    simulation = simulate(model_count=1, chain_count=1, core_count=100)
+    simulation.offer_load(20, 20, prompt_token_count=3000)
+    busy_s = simulation.busy_s
+    results = simulation.offer_load(20, 10, prompt_token_count=3000)
+    assert (simulation.busy_s - busy_s) / 10 > 0.6 * simulation.layout.block_count
+    assert not any(request.is_late for request in results if request)
 
 
-@pytest.mark.parametrize(
-    ("round_trip_s", "slow_share", "is_limited"), [(0.0, 0.4, True), (0.04, 0.4, False), (0.04, 0.9, True)]
-)
-def test_remote_chains_lower_the_limit_only_if_most_are_slow(gateway, round_trip_s, slow_share, is_limited):
-    admission = gateway.admission
-    assert all(map(gateway.offer_request, range(MODEL_COUNT)))
-    for index, request in enumerate(gateway.running):
-        admission.get_reservation(request).schedule.record_route([round_trip_s] * 4)
-        admission.record_token(request, True, 1.8 if index < slow_share * MODEL_COUNT else 0.2, 0.0)
-    admission.update_limit(INTERVAL_S)
-    assert (admission.limit.max_level < BURST_LEVEL) == is_limited
+def test_account_that_floods_all_models_does_not_lock_out_another(simulate):
+    simulation = simulate()
+    simulation.offer_load(10 * CAPACITY_PER_S, 15, account_id="flooder")
+    for model_id in simulation.model_ids * 2:
+        assert compute_refused_share(simulation.offer_load(10 * CAPACITY_PER_S, 1, account_id="flooder")) > 0.5
+        assert simulation.offer_request(model_id, "bystander", max_tokens=10)
 
 
-def test_idle_gateway_admits_a_burst_that_its_schedules_have_time_for(gateway):
-    """Each prompt takes 38 ms on an idle chain, so 30 per model are on time."""
-    for index in range(400):
-        assert gateway.offer_request(index % 2, prompt_token_count=300)
-        gateway.now_s += 0.038
-        gateway.admission.record_token(gateway.running[0], True, 0.038, 0.0)
-        gateway.admission.release_request(gateway.running.pop())
-    assert sum(gateway.offer_request(index % 2, prompt_token_count=300) for index in range(60)) == 60
+def test_surging_model_does_not_lock_out_others_of_the_same_account(simulate):
+    simulation, options = simulate(), {"model_id": "0", "account_id": "account"}
+    simulation.offer_load(10 * CAPACITY_PER_S, 15, **options)
+    for model_id in simulation.model_ids[1:] * 2:
+        assert compute_refused_share(simulation.offer_load(10 * CAPACITY_PER_S, 1, **options)) > 0.5
+        assert simulation.offer_request(model_id, max_tokens=10)
 
 
-def test_long_prompts_fill_the_limit_until_their_first_tokens(gateway):
-    admitted_count = sum(gateway.offer_request(index, prompt_token_count=8000) for index in range(MODEL_COUNT))
-    assert 2 <= admitted_count <= 6
-    gateway.offer_load(CAPACITY_PER_S, 0.5)
-    assert gateway.offer_request(0, prompt_token_count=8000)
+@pytest.mark.parametrize("slowdown", [8.0, 1.0], ids=["long prompts miss the deadline", "they meet it"])
+def test_account_that_floods_a_model_with_long_prompts_does_not_lock_out_another(simulate, slowdown):
+    simulation, requests = simulate(model_count=1, chain_count=1, core_count=100, slowdown=slowdown), []
+    simulation.offer_load(1, 15)
+    for _ in range(30):
+        for _ in range(10):
+            simulation.offer_request("0", "flooder", 8000, 4)
+            simulation.advance_time(0.1)
+        requests.append(simulation.offer_request("0", "bystander", 300, 4))
+    simulation.advance_time(2)
+    assert None not in requests
+    assert compute_late_share(requests) == 0
+
+
+@pytest.mark.parametrize("slow_model_count", [1, 2])
+def test_slow_machine_refuses_no_request_while_other_chains_have_room(simulate, slow_model_count):
+    simulation = simulate(core_count=100, round_trip_s=0.04)
+    simulation.offer_load(CAPACITY_PER_S / 2, 10)
+    for model_id in simulation.model_ids[:slow_model_count]:
+        max(simulation.holders[model_id, 1], key=lambda member: member.load.job_count).added_delay_s = 1.0
+    assert compute_refused_share(simulation.offer_load(CAPACITY_PER_S / 2, 20)) == 0
+    assert simulation.planner.limit.max_level >= BURST_LEVEL
+
+
+def test_streams_are_refused_while_tokens_are_slow_and_short_outputs_are_not(simulate):
+    simulation = simulate(model_count=1, chain_count=1)
+    simulation.holders["0", 1][0].added_delay_s = delay_s = 0.3
+    assert all(simulation.offer_request(max_tokens=20) for _ in range(10))
+    simulation.advance_time(3)
+    assert not simulation.offer_request()
+    assert simulation.offer_request(max_tokens=4)
+    simulation.advance_time(20 * delay_s)
+    assert simulation.offer_request()  # A slow member does not close its model.
+
+
+def test_burst_is_admitted_only_as_far_as_its_chain_will_be_on_time(simulate):
+    simulation = simulate(model_count=1, chain_count=1, core_count=100)
+    simulation.planner.limit.max_level = 1000
+    results = [simulation.offer_request(prompt_token_count=4000) for _ in range(120)]
+    simulation.advance_time(5)
+    assert 4 <= len(simulation.requests) < 120
+    assert compute_late_share(results) == 0
+
+
+def test_idle_scheduler_admits_120_chats_of_one_model(simulate):
+    simulation = simulate()
+    assert all(simulation.offer_request(prompt_token_count=300) for _ in range(120))
+
+
+def test_large_model_admits_a_burst_of_short_prompts_and_streams(simulate):
+    simulation = simulate(4 * 10**9, model_count=1, chain_count=1, core_count=100, slowdown=0.1)
+    simulation.offer_request(prompt_token_count=1000, max_tokens=10)
+    simulation.advance_time(60)
+    assert all(simulation.offer_request(max_tokens=32) for _ in range(16))
+    assert not all(simulation.offer_request(max_tokens=32) for _ in range(200))
+    simulation.advance_time(300)
+    assert all(request.is_done for request in simulation.requests)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_long_prompts_of_models_that_share_cores_are_on_time_from_the_start(simulate, seed):
+    simulation = simulate(core_count=2.0, seed=seed)
+    results = [simulation.offer_request(model_id, model_id, 8000) for model_id in simulation.model_ids * 3]
+    simulation.advance_time(30)
+    assert any(results)
+    assert compute_late_share(results) == 0
+
+
+def test_burst_of_short_requests_that_are_on_time_is_admitted(simulate):
+    """For 3 s, 260 requests arrive each second, and the event loop is 65 ms late."""
+    simulation = simulate(core_count=3.0)
+    simulation.loop_delay_s = 0.065
+    assert compute_refused_share(simulation.offer_load(260, 3, **SHORT)) == 0
 
 
 @pytest.mark.parametrize(("pressure", "is_limited"), [(0.9, False), (1.5, True)])
-def test_lasting_loop_delay_lowers_the_limit(gateway, pressure, is_limited):
-    gateway.loop_delay_s = pressure * MAX_LOOP_DELAY_S
-    gateway.offer_load(500, 40)
-    assert gateway.admission.is_saturated
-    assert (len(gateway.running) < 1.25 * MIN_LOOP_DELAYING_COUNT) == is_limited
+def test_lasting_loop_delay_lowers_the_limit(simulate, pressure, is_limited):
+    simulation = simulate(core_count=100)
+    simulation.loop_delay_s = pressure * MAX_LASTING_LOOP_DELAY_S
+    simulation.offer_load(CAPACITY_PER_S * 2, 20)
+    assert (compute_refused_share(simulation.offer_load(CAPACITY_PER_S * 2, 5)) > 0.2) == is_limited
 
 
-def test_brief_delay_of_all_models_refuses_nothing(gateway):
-    gateway.offer_load(0.7 * CAPACITY_PER_S, 30)
-    gateway.added_latencies_s.update(dict.fromkeys(range(MODEL_COUNT), 0.05))
-    assert gateway.offer_load(0.7 * CAPACITY_PER_S, 3) == 1
-    assert gateway.admission.limit.max_level < BURST_LEVEL
+def test_brief_delay_of_all_models_refuses_nothing(simulate):
+    simulation = simulate()
+    simulation.offer_load(0.7 * CAPACITY_PER_S, 20)
+    for member in itertools.chain(*simulation.holders.values()):
+        member.added_delay_s = 0.025
+    assert compute_refused_share(simulation.offer_load(0.7 * CAPACITY_PER_S, 3)) == 0
 
 
-def test_limit_recovers_from_an_overload_beside_a_delay_that_load_does_not_cause(gateway):
-    gateway.added_latencies_s.update(dict.fromkeys(range(MODEL_COUNT), 0.1))
-    gateway.offer_load(10 * CAPACITY_PER_S, 20)
-    gateway.offer_load(0.3 * CAPACITY_PER_S, 20)
-    assert gateway.offer_load(0.3 * CAPACITY_PER_S, 20) == 1
+def test_limit_recovers_from_an_overload_beside_a_delay_that_load_does_not_cause(simulate):
+    simulation = simulate()
+    for member in itertools.chain(*simulation.holders.values()):
+        member.added_delay_s = 0.025
+    simulation.offer_load(10 * CAPACITY_PER_S, 20)
+    simulation.offer_load(0.3 * CAPACITY_PER_S, 20)
+    assert compute_refused_share(simulation.offer_load(0.3 * CAPACITY_PER_S, 20)) == 0
 
 
-def test_idle_gateway_admits_120_chats_of_one_model(gateway):
-    assert all(gateway.offer_request(0, prompt_token_count=300) for _ in range(120))
+@pytest.mark.parametrize("seed", range(3))
+def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(simulate, seed):
+    simulation = simulate(model_count=3, seed=seed)
+    lengths = {"prompt_token_count": 1155, "max_tokens": 211}
+    earlier_results = simulation.offer_load(5, 40, **lengths)
+    busiest = (max(simulation.holders[key, 1], key=lambda member: member.load.job_count) for key in ("0", "1"))
+    assert len(simulation.fail_members(set(busiest))) > 20
+    results = simulation.offer_load(5, 20, **lengths)
+    simulation.advance_time(200)
+    misses = [each for each in earlier_results + results if each is None or each.is_late]
+    assert len(misses) <= 0.01 * len(earlier_results + results)
+    assert not simulation.planner.reservations
+    for member in itertools.chain(*simulation.holders.values()):
+        load, empty_load = member.load, MemberLoad()
+        assert (load.job_count, load.prompt_count, load.memory_bytes) == (0, 0, 0)
+        assert (load.step_s, load.prompt_share) == pytest.approx((empty_load.step_s, empty_load.prompt_share))
 
 
 def test_limit_grows_to_twice_the_peak_level():
     limit = LoadLimit()
+    limit.change_load("model", "account", 0.0, 2.0)
     for _ in range(100):
-        with contextlib.suppress(OverloadedError):
-            while limit.model_loads["model"] < BURST_LEVEL:
-                limit.require_room("model", "account")
-                limit.add_load("model", "account", 1)
-        limit.add_load("model", "account", -1)
-        limit.update_limit(0.0, INTERVAL_S)
-    assert limit.max_level == pytest.approx(2 * 3 * BURST_LEVEL, rel=0.01)
+        assert limit.has_room("other model", "other account")
+        limit.update_limit(0.0, 0.1)
+    assert limit.max_level == pytest.approx(4.0, rel=0.01)
 
 
-def test_account_with_few_long_prompts_is_above_its_share(gateway):
-    for _ in range(8):
-        assert gateway.offer_request(0, "short")
-    assert gateway.offer_request(0, "long", prompt_token_count=8000)
-    limit = gateway.admission.limit
-    assert [limit.is_above_share(0, account_id) for account_id in ("long", "short", "new")] == [True, False, False]
-    assert not limit.is_above_share(1, "long")
+def test_account_with_few_long_prompts_is_above_its_share(simulate):
+    simulation = simulate()
+    assert all(simulation.offer_request("0", "short") for _ in range(8))
+    assert simulation.offer_request("0", "long", 8000)
+    limit = simulation.planner.limit
+    assert [limit.is_above_share("0", account_id) for account_id in ("long", "short", "new")] == [True, False, False]
+    assert not limit.is_above_share("1", "long")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="admission-refuses-short-bursts: a delayed event loop lowers the limit while first tokens are early",
-)
-def test_burst_of_short_requests_that_are_on_time_is_admitted(gateway):
-    """For 3 s, 130 requests run at a time, each for 0.5 s, and the event loop is 65 ms late."""
-    results = []
-    for _ in range(30):
-        results += [gateway.offer_request(index % 7) for index in range(26)]
-        gateway.now_s += INTERVAL_S
-        while gateway.running and gateway.running[0].admitted_at_s < gateway.now_s - 0.45:
-            gateway.admission.record_token(gateway.running[0], True, 0.3, 0.0)
-            gateway.admission.release_request(gateway.running.pop(0))
-        gateway.admission.update_limit(INTERVAL_S + 0.065)
-    assert all(results)
+@pytest.mark.parametrize("slowdown", [0.1, 5.0])
+def test_cost_model_learns_the_members_speed_and_not_their_waits(simulate, slowdown):
+    simulation = simulate(model_count=1, core_count=0.5, slowdown=slowdown)
+    simulation.offer_load(10, 30)
+    initial, learned = CostModel(simulation.layout, DEADLINES), simulation.planner.get_costs("0", simulation.layout)
+    assert learned.compute_step_s(600) == pytest.approx(slowdown * initial.compute_step_s(600), rel=0.4)
+    assert learned.compute_prompt_cost(600).hop_s == pytest.approx(
+        slowdown * initial.compute_prompt_cost(600).hop_s, rel=0.4
+    )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="admitted-requests-are-late: each model's schedule assumes that no other model uses its members' cores",
-)
-def test_long_prompts_of_models_that_share_a_core_are_on_time(gateway):
-    """Other work takes half of the core, which the schedules have not measured yet."""
-    for index in range(MODEL_COUNT):
-        gateway.offer_request(index, prompt_token_count=8000)
-    reservations = [gateway.admission.get_reservation(request) for request in gateway.running]
-    duration_s = sum(each.prompt_cost for each in reservations) / (INITIAL_COST_PER_S / 2)
-    assert duration_s <= max(each.timeout_s for each in reservations)
+@pytest.mark.parametrize("false_s", [1e-9, 1e9])
+def test_one_member_of_four_cannot_falsify_the_cost_model(model, false_s):
+    costs = CostModel(model.layout, DEADLINES)
+    step_s = costs.compute_step_s(1000)
+    for index in range(4000):
+        compute_s = 1000 * step_s if index % 4 else false_s
+        costs.record_report(HopTimes(compute_s=compute_s, decode_row_count=1000, cached_position_count=10**6))
+    assert 0.5 < costs.compute_step_s(1000) / step_s < 2
+    assert not costs.is_large
+
+
+def test_frame_takes_the_most_urgent_steps_and_the_others_follow_a_hop_later():
+    queue = FrameQueue()
+    assert [queue.add_step(start_s, start_s) for start_s in (0.05, 0.0, 0.08)] == [True, True, False]
+    assert queue.get_due_s(0.1) == 0.1
+    assert queue.take_frame(0.1, 1, 0.06) == [0.0]
+    assert queue.get_due_s(0.1) == pytest.approx(0.16)
+    assert queue.take_frame(0.16, 5, 0.06) == [0.05, 0.08]
+    assert queue.get_due_s(0.1) == float("inf")

@@ -91,10 +91,8 @@ def create_chain(model, tmp_path):
 @pytest.mark.parametrize("is_relayed", [False, True])
 async def test_honest_chain_commits_to_the_bytes_of_each_edge(create_chain, is_relayed):
     chain = create_chain(is_relayed)
-    assert chain.members[-1].waiting_prompts == {TICKET_ID: len(PROMPT)}
     for _ in range(3):
         chain.run_step()
-        assert not chain.members[-1].waiting_prompts
     committed = chain.attempt.get_committed()
     assert (chain.token_ids, chain.attempt.ended.result(), committed.token_count) == ([TOKEN_ID] * 3, None, 5)
     assert committed.edge_digests == [compute_digest(edge, TICKET_ID) for edge in chain.edges]

@@ -8,19 +8,13 @@ import pytest
 from shardex.chain.layout import JobSize
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.scheduler.admission.control import MAX_IDLE_REQUEST_COUNT, AdmissionControl
-from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.costs import Deadlines
+from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT
 from shardex.gateway.scheduler.routing.links import MAX_LINK_WAIT_S
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.running.chains import (
-    IDLE_WINDOW_TIMEOUT_S,
-    MAX_BATCH_INTERVAL_S,
-    MAX_OVERLOAD_BATCH_INTERVAL_S,
-    MAX_SHORT_OUTPUT_TOKEN_COUNT,
-    MAX_STREAM_BATCH_INTERVAL_S,
-    NEW_REQUEST_ROUTE_TIMEOUT_S,
-    Chains,
-)
+from shardex.gateway.scheduler.routing.router import Route
+from shardex.gateway.scheduler.running.chains import IDLE_WINDOW_TIMEOUT_S, Chains
 from shardex.model.job import Sampling
 from shardex.node.config import NodeConfig
 from shardex.trust.identity import Role
@@ -34,76 +28,93 @@ class FakeAttempt:
         self.start = mock.Mock()
 
 
-def create_chains(data_directory, router, is_saturated=False):
-    admission = mock.Mock(is_saturated=is_saturated, is_idle=False)
-    admission.get_reservation().schedule.base_latency_s = 0.0
-    admission.compute_route_slack_s.return_value = 0.0
+@pytest.fixture(autouse=True)
+def _replace_attempts(monkeypatch):
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.SpeculativeAttempt", FakeAttempt)
+
+
+def create_members():
+    return [MemberState(str(index)) for index in range(4)]
+
+
+def create_mock_router(side_effect=None, linked_by_s=0.0):
+    router = mock.Mock(select_members=mock.Mock(return_value=create_members(), side_effect=side_effect))
+    router.create_route = lambda _, members, *__: Route(members, [True] * 5, linked_by_s)
+    return router
+
+
+def create_chains(data_directory, router):
     auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
     auditor.replica_prober.unresponsive_ids = set()
     node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
-    node.registry.models.rows = {}
-    return Chains(node, mock.Mock(), router, auditor, admission)
+    return Chains(node, mock.Mock(), router, auditor, AdmissionControl(Deadlines()))
 
 
-@pytest.mark.parametrize(
-    ("model_count", "is_saturated", "max_tokens", "expected_interval_s"),
-    [
-        (3, True, 1, 0),
-        (20, False, 1, MAX_BATCH_INTERVAL_S),
-        (20, True, MAX_SHORT_OUTPUT_TOKEN_COUNT, MAX_OVERLOAD_BATCH_INTERVAL_S),
-        (20, True, MAX_SHORT_OUTPUT_TOKEN_COUNT + 1, MAX_STREAM_BATCH_INTERVAL_S),
-    ],
-)
-async def test_batch_interval_follows_the_active_models_and_the_output_length(
-    model, tmp_path, monkeypatch, model_count, is_saturated, max_tokens, expected_interval_s
-):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
-    route = mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
-    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)), is_saturated)
-    request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
-    for _ in range(model_count):
-        attempt = await chains.start_attempt(model._replace(manifest=mock.Mock()), request, [], (), 0, None)
-    assert attempt.ticket.batch_interval_s == expected_interval_s
+def admit_request(chains, model, max_tokens=1):
+    request = GenerationRequest(object(), "account", model.manifest, [1], max_tokens, Sampling())
+    chains.admission.admit_request(request, model)
+    return request
+
+
+def start_attempt(chains, model, max_tokens=1, generated_ids=(), previous_members=(), failure_count=0):
+    request = admit_request(chains, model, max_tokens)
+    return chains.start_attempt(model, request, list(generated_ids), previous_members, failure_count, None)
+
+
+def add_load(chains, model):
+    for _ in range(MAX_IDLE_REQUEST_COUNT):
+        admit_request(chains, model)
+
+
+async def test_only_the_tickets_of_a_busy_scheduler_are_paced(model, tmp_path):
+    chains = create_chains(tmp_path, create_mock_router())
+    attempts = [await start_attempt(chains, model) for _ in range(MAX_IDLE_REQUEST_COUNT + 1)]
+    assert [each.ticket.batch_interval_s for each in attempts] == [0] * MAX_IDLE_REQUEST_COUNT + [0.12]
 
 
 @pytest.mark.parametrize(("failure_count", "is_retry"), [(0, False), (1, True)])
-async def test_attempt_after_a_failure_is_routed_as_a_retry(model, tmp_path, monkeypatch, failure_count, is_retry):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
-    select_route = mock.Mock(return_value=mock.Mock(members=[MemberState("member")], linked_by_s=0.0))
-    chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
-    request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1)
-    await chains.start_attempt(model, request, [], (), failure_count, None)
-    assert select_route.call_args.kwargs["is_retry"] == is_retry
+async def test_attempt_after_a_failure_is_routed_as_a_retry(model, tmp_path, failure_count, is_retry):
+    chains = create_chains(tmp_path, router := create_mock_router())
+    await start_attempt(chains, model, failure_count=failure_count)
+    assert router.select_members.call_args.args[2] == is_retry
+
+
+@run_in_virtual_time
+async def test_failover_of_a_stream_that_is_ahead_gets_a_longer_timeout(model, tmp_path):
+    chains = create_chains(tmp_path, create_mock_router())
+    requests = {token_count: admit_request(chains, model, 1000) for token_count in (0, 60, 900)}
+    await asyncio.sleep(10)
+    attempts = [await chains.start_attempt(model, each, [2] * count, (), 0, None) for count, each in requests.items()]
+    assert [each.ticket.first_token_timeout_s for each in attempts] == pytest.approx([2, 4, 6])
 
 
 @run_in_virtual_time
 async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tmp_path):
-    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(side_effect=OverloadedError("lag bound"))))
+    chains = create_chains(tmp_path, create_mock_router(OverloadedError("lag bound")))
+    add_load(chains, model)
     loop, durations_s = asyncio.get_running_loop(), []
     for _ in range(20):
         started_at_s = loop.time()
         with pytest.raises(OverloadedError):
-            await chains.start_attempt(
-                model, mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1), [], (), 0, None
-            )
+            await start_attempt(chains, model)
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
-    assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)
+    assert durations_s == pytest.approx([1.7] + [0] * 19, abs=0.01)
 
 
 @pytest.fixture
-def create_full_chains(model, tmp_path, monkeypatch):
+def create_full_chains(model, tmp_path):
     """Return a function that creates chains whose window is full for `duration_s`, and a function to send requests."""
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
 
     def create(duration_s):
         loop, request_ids = asyncio.get_running_loop(), itertools.count()
         free_at_s = loop.time() + duration_s
 
-        def select_route(*_, **__):
+        def select_members(*_):
             if loop.time() < free_at_s:
                 raise OverloadedError("lag bound")
-            return mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
+            return create_members()
 
         async def send_request(delay_s=0.0, previous_members=(), **options):
             """Return the time until its attempt started, or the negative time until it was refused."""
@@ -119,8 +130,7 @@ def create_full_chains(model, tmp_path, monkeypatch):
                 chains.admission.release_request(request)
             return loop.time() - started_at_s
 
-        chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
-        chains.admission = AdmissionControl(Deadlines())
+        chains = create_chains(tmp_path, create_mock_router(select_members))
         return chains, send_request
 
     return create
@@ -167,74 +177,58 @@ async def test_wait_for_a_window_ends_at_its_timeout_an_abort_or_an_outage_of_re
 
 @pytest.mark.parametrize("is_failover", [False, True])
 @run_in_virtual_time
-async def test_job_that_waits_for_a_larger_member_does_not_delay_smaller_ones(
-    model, tmp_path, monkeypatch, is_failover
-):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
+async def test_job_that_waits_for_a_larger_member_does_not_delay_smaller_ones(model, tmp_path, is_failover):
     router, directory = create_router(1)
     for member in directory.members.values():
         member.max_job_size = JobSize(1 << 20, 1 << 20)
     chains, loop = create_chains(tmp_path, router), asyncio.get_running_loop()
     model = model._replace(manifest=mock.Mock(manifest_id="model"))
-
-    def start_attempt(max_tokens):
-        request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=max_tokens)
-        return chains.start_attempt(model, request, [], [MemberState("lost")] * 4 * is_failover, 0, None)
-
-    large_task, started_at_s = asyncio.create_task(start_attempt(8000)), loop.time()
+    add_load(chains, model)
+    previous_members = [MemberState("lost")] * 4 * is_failover
+    large_task = asyncio.create_task(start_attempt(chains, model, 8000, (), previous_members))
+    started_at_s = loop.time()
     await asyncio.sleep(0.1)
-    await start_attempt(1)
+    await start_attempt(chains, model, 1, (), previous_members)
     assert loop.time() < started_at_s + 0.15
     with pytest.raises(UnavailableError):
         await large_task
 
 
 @run_in_virtual_time
-async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(model, tmp_path, monkeypatch):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
-    results = [UnavailableError("unreachable")] * 50 + [mock.Mock(members=[MemberState("member")], linked_by_s=0.0)]
-    router = mock.Mock(select_route=mock.Mock(side_effect=results))
+async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(model, tmp_path):
+    router = create_mock_router([UnavailableError("unreachable")] * 50 + [create_members()])
     chains = create_chains(tmp_path, router)
-    request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1)
     router.is_servable.return_value = False
     with pytest.raises(UnavailableError):
-        await chains.start_attempt(model, request, [], (), 0, None)
-    assert router.select_route.call_count == 1
+        await start_attempt(chains, model)
+    assert router.select_members.call_count == 1
     router.is_servable.return_value = True
-    assert (await chains.start_attempt(model, request, [], (), 0, None)).ticket.member_ids == ["member"]
+    assert (await start_attempt(chains, model)).ticket.member_ids == list("0123")
 
 
 @pytest.mark.parametrize(
-    ("max_tokens", "link_delay_s", "expected_wait_s"), [(4, 0.2, 0), (200, 0.2, 0.2), (200, math.inf, MAX_LINK_WAIT_S)]
+    ("max_tokens", "link_delay_s", "expected_wait_s"),
+    [(4, 0.2, 0), (200, 0.2, 0.2), (200, MAX_LINK_WAIT_S, MAX_LINK_WAIT_S)],
 )
 @run_in_virtual_time
-async def test_only_a_long_stream_waits_for_links(
-    model, tmp_path, monkeypatch, max_tokens, link_delay_s, expected_wait_s
-):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
+async def test_only_a_long_stream_waits_for_links(model, tmp_path, max_tokens, link_delay_s, expected_wait_s):
     loop = asyncio.get_running_loop()
     started_at_s = loop.time()
-    route = mock.Mock(members=[MemberState("member")], linked_by_s=started_at_s + link_delay_s)
-    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)))
-    request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
-    await chains.start_attempt(model, request, [], (), 0, None)
+    router = create_mock_router(linked_by_s=started_at_s + link_delay_s)
+    router.select_members.return_value[1].round_trip_s = 0.04
+    await start_attempt(create_chains(tmp_path, router), model, max_tokens)
     assert loop.time() - started_at_s == pytest.approx(expected_wait_s, abs=0.01)
 
 
 @pytest.fixture
-async def start_drafting_job(model, tmp_path, monkeypatch):
+async def start_drafting_job(model, tmp_path):
     """Return a function that starts a job whose second member has `spool_bytes`, and returns its ticket."""
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.SpeculativeAttempt", FakeAttempt)
-    members = [MemberState(str(index)) for index in range(model.layout.block_count)]
-    route = mock.Mock(members=members, linked_by_s=0.0)
-    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)))
+    chains = create_chains(tmp_path, router := create_mock_router())
     chains.speculation = mock.Mock(compute_max_rejected_count=mock.Mock(return_value=400))
-    request = GenerationRequest("request", "account", model.manifest, [1], 100, Sampling())
 
     async def start_job(spool_bytes, generated_ids=()):
-        members[1].max_job_size = JobSize(1 << 30, spool_bytes)
-        return (await chains.start_attempt(model, request, list(generated_ids), (), 0, None)).ticket
+        router.select_members.return_value[1].max_job_size = JobSize(1 << 30, spool_bytes)
+        return (await start_attempt(chains, model, 100, generated_ids)).ticket
 
     return start_job
 
@@ -256,13 +250,11 @@ async def test_failover_reserves_no_spool_for_drafts(start_drafting_job):
 
 
 @run_in_virtual_time
-async def test_job_that_every_member_can_hold_can_fail_over(model, tmp_path, monkeypatch):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
+async def test_job_that_every_member_can_hold_can_fail_over(model, tmp_path):
     router, directory = create_router(1)
     memory_bytes = max(size.memory_bytes for size in model.layout.list_job_sizes(1000, 1))
     for member in directory.members.values():
         member.max_job_size = JobSize(memory_bytes, 1 << 30)
     chains, model = create_chains(tmp_path, router), model._replace(manifest=mock.Mock(manifest_id="model"))
-    request = GenerationRequest("request", "account", model.manifest, [1], 1000, Sampling())
-    attempt = await chains.start_attempt(model, request, [2] * 500, [MemberState("lost")] * 4, 0, None)
+    attempt = await start_attempt(chains, model, 1000, [2] * 500, [MemberState("lost")] * 4)
     assert attempt.ticket.prompt_token_count == 501

@@ -21,7 +21,8 @@ class ConvictedChain:
         self.members, self.sources, self.output_ids, self.convicted_index = [], [], [], convicted_index
         request = GenerationRequest("request", "account", model.manifest, [1], 6, Sampling())
         chains = mock.Mock(start_attempt=self.start_attempt, failover_count=0)
-        chains.admission.get_reservation().prompt_cost = 0
+        chains.admission.get_reservation().prompt = None
+        chains.admission.wait_for_recomputation = mock.AsyncMock()
         chains.resumption.get_predecessors = lambda attempt: attempt.predecessors if is_resumed else ()
         sink = mock.Mock(is_buffered=not released_count, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
         sink.end_output, sink.update_progress = mock.AsyncMock(), mock.AsyncMock()
@@ -37,7 +38,6 @@ class ConvictedChain:
         attempt = mock.Mock(
             ended=asyncio.get_running_loop().create_future(), issued_at_s=0.0, members=self.members[-1:]
         )
-        attempt.ticket.batch_interval_s = 0.0
         attempt.predecessors = [*source.predecessors, *source.members] if source else []
         for _ in range(2):
             handle_token(attempt, index)

@@ -9,10 +9,9 @@ from shardex.chain.spool import Spool
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
-from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.generation import Generation
-from shardex.gateway.scheduler.running.recomputation_queue import MAX_RECOMPUTATION_COUNT, RecomputationQueue
 from shardex.model.job import Sampling
 from tests.gateway.test_attempt import Chain
 from tests.virtual_time import run_in_virtual_time
@@ -34,7 +33,7 @@ async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
         await replay
 
     chains = mock.Mock(start_attempt=mock.AsyncMock(return_value=attempt))
-    chains.admission.get_reservation().prompt_cost = 0
+    chains.admission.get_reservation().prompt = None
     chains.auditor.judges.replay_tokens = replay_tokens
     billing = create_billing()
     request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling(), is_fully_verified=True)
@@ -67,7 +66,8 @@ class FullChain:
 
     async def start_attempt(self, _model, _request, token_ids, _members, _failure_count, handle_token, *_):
         attempt = mock.Mock(ended=self.loop.create_future(), committed_count=0, issued_at_s=self.loop.time())
-        attempt.members, attempt.ticket.batch_interval_s = [MemberState("member")], 0.0
+        attempt.members = [MemberState("member")]
+        self.admission.planner.end_attempt(self.admission.get_reservation(self.request))
         if self.has_first_token and not token_ids:
             attempt.committed_count = 1
             handle_token(attempt, 7)
@@ -100,7 +100,10 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
 
     async def start_attempt(_model, request, token_ids, _members, _failure_count, handle_token, *_):
         attempt = mock.Mock(ended=loop.create_future(), committed_count=1, issued_at_s=loop.time())
-        attempt.members, attempt.ticket = [MemberState("member")], mock.Mock(batch_interval_s=0.12, is_retained=False)
+        attempt.members, attempt.ticket = [MemberState("member")], mock.Mock(is_retained=False)
+        job = admission.get_reservation(request)
+        admission.planner.prepare_attempt(job, len(token_ids), 0)
+        admission.planner.start_attempt(job, [MemberState(str(index)) for index in range(4)], loop.time())
         if token_ids:
             waits_s[request.request_id] = loop.time() - failed_at_s
             loop.call_later(1, handle_token, attempt, 7)
@@ -108,15 +111,20 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
         else:
             for _ in range(request.max_tokens // 2):
                 handle_token(attempt, 7)
+            admission.planner.end_attempt(job)
             attempt.ended.set_result(UnavailableError("disconnected"))
         return attempt
 
     chains = mock.MagicMock(start_attempt=start_attempt, admission=admission, failover_count=0)
-    chains.recomputations = RecomputationQueue()
-    first_ids, generations = [str(index) for index in range(MAX_RECOMPUTATION_COUNT)], {}
-    for request_id in [*first_ids, "aborted", "ahead", "urgent"]:
+    generations, timer = {}, asyncio.create_task(admission.run())
+    for request_id in ["first", "aborted", "ahead", "urgent"]:
         request = GenerationRequest(
-            request_id, "", model.manifest, [1], 4 if request_id == "urgent" else 200, Sampling()
+            request_id,
+            "",
+            model.manifest,
+            [1] * (8000 if request_id == "first" else 1),
+            4 if request_id == "urgent" else 200,
+            Sampling(),
         )
         admission.admit_request(request, model)
         generations[request_id] = Generation(
@@ -127,16 +135,19 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
     await asyncio.gather(
         *(each.run(billing, mock.AsyncMock()) for each in generations.values()), return_exceptions=True
     )
-    assert waits_s == pytest.approx(dict.fromkeys(first_ids, 0) | {"ahead": 1, "urgent": 0.3}, abs=0.01)
-    assert chains.recomputations.count_free_slots() == MAX_RECOMPUTATION_COUNT
+    # Prompts that take 1 s show pressure, so the stream that is ahead also waits for the urgent one.
+    assert waits_s == pytest.approx({"first": 0, "ahead": 1.3, "urgent": 0.3}, abs=0.11)
+    assert admission.planner.has_recomputation_room() and not timer.done()
 
 
 @run_in_virtual_time
 async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, tmp_path):
     admission, spool = AdmissionControl(Deadlines()), Spool(tmp_path, 1 << 20)
+    members, timer = [MemberState(str(index)) for index in range(4)], asyncio.create_task(admission.run())
 
-    async def start_attempt(_model, _request, _token_ids, _members, _failure_count, _handle_token, _source, select, *_):
+    async def start_attempt(_model, request, _token_ids, _members, _failure_count, _handle_token, _source, select, *_):
         chain = Chain(model, spool, False, select_token=select)
+        admission.planner.start_attempt(admission.get_reservation(request), members, asyncio.get_running_loop().time())
         asyncio.get_running_loop().call_later(0.01, chain.run_step)
         return chain.attempt
 
@@ -152,7 +163,10 @@ async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, 
     )
     await asyncio.sleep(10)
     assert selector.select_token.call_count == 2
-    admission.admit_request(GenerationRequest("plain", "bob", model.manifest, [1], 2, Sampling()), model)
+    admission.admit_request(
+        GenerationRequest("plain", "bob", model.manifest, [1], 2, Sampling()), model, 0, lambda _: members
+    )
+    assert not timer.done()
     for generation in generations:
         generation.abort(UnavailableError("disconnected"))
     assert [str(result) for result in await results] == ["disconnected"] * 2
@@ -180,7 +194,7 @@ async def run_full_verification(model, mismatch_interval, stop_index=None, repla
         return list(range(len(token_ids)))
 
     chains = mock.Mock(start_attempt=mock.AsyncMock(side_effect=start_attempt), failover_count=0)
-    chains.admission.get_reservation().prompt_cost = 0
+    chains.admission.get_reservation().prompt = None
     chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=replay_tokens)
     sink = mock.Mock(is_buffered=True, is_ready=None, add_token=add_token, discard_tokens=output_ids.clear)
     sink.end_output = mock.AsyncMock()

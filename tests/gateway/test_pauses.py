@@ -9,10 +9,11 @@ import pytest
 
 from shardex.errors import OverloadedError
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.scheduler.admission.control import INTERVAL_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
+from shardex.gateway.scheduler.admission.control import INTERVAL_S, AdmissionControl
+from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.limit import BURST_LEVEL
 from shardex.gateway.scheduler.admission.pauses import MAX_RECOVERY_S
-from shardex.gateway.scheduler.admission.schedule import INITIAL_COST_PER_S, Deadlines
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.job import Sampling
 from tests.virtual_time import run_in_virtual_time
 
@@ -50,7 +51,6 @@ async def count_refusals(admission, model, request_count, duration_s):
     async def run_request():
         request = await admit_request(admission, model)
         await asyncio.sleep(duration_s)
-        admission.record_token(request, True, duration_s, 0.0)
         admission.release_request(request)
 
     results = await asyncio.gather(*(run_request() for _ in range(request_count)), return_exceptions=True)
@@ -63,7 +63,7 @@ async def count_refusals(admission, model, request_count, duration_s):
 async def test_backlog_waits_after_a_pause_but_not_after_computation(model, cpu_share, has_refusals):
     async with run_admission() as (admission, stall_loop):
         stall_loop(PAUSE_S, cpu_share)
-        assert bool(await count_refusals(admission, model, 400, 0.2)) == has_refusals
+        assert bool(await count_refusals(admission, model, 800, 0.2)) == has_refusals
 
 
 @pytest.mark.parametrize(("pause_s", "expected_s"), [(0.5, 0.0), (2.0, 2.0), (PAUSE_S, MAX_RECOVERY_S)])
@@ -72,7 +72,7 @@ async def test_lasting_overload_is_refused_when_the_recovery_ends(model, pause_s
     async with run_admission() as (admission, stall_loop):
         stall_loop(pause_s)
         started_at_s = asyncio.get_running_loop().time()
-        with admission.get_schedule(model).suspend_admission():
+        with admission.suspend_admission(model.manifest.manifest_id):
             assert await count_refusals(admission, model, 10, 0.2) == 10
         assert asyncio.get_running_loop().time() - started_at_s == pytest.approx(expected_s, abs=INTERVAL_S)
 
@@ -80,14 +80,16 @@ async def test_lasting_overload_is_refused_when_the_recovery_ends(model, pause_s
 @run_in_virtual_time
 async def test_pause_is_not_the_delay_of_running_requests(model):
     async with run_admission() as (admission, stall_loop):
-        requests = [await admit_request(admission, model, 400)]
-        requests += [await admit_request(admission, model) for _ in range(MIN_LOOP_DELAYING_COUNT)]
+        members, sent_at_s = [MemberState(str(index)) for index in range(4)], time.clock_gettime(0)
+        jobs = [admission.get_reservation(await admit_request(admission, model)) for _ in range(60)]
+        for job in jobs:
+            route = admission.planner.start_attempt(job, members, sent_at_s)
+        admission.record_token(jobs[0], sent_at_s)
         stall_loop(PAUSE_S)
+        await asyncio.sleep(INTERVAL_S * 2)
+        assert route.pressure < 1 and admission.limit.max_level == BURST_LEVEL
+        for job in jobs:
+            admission.record_token(job, sent_at_s)
         await asyncio.sleep(INTERVAL_S)
-        assert not admission.is_saturated and admission.limit.max_level == BURST_LEVEL
-        schedule = admission.get_schedule(model)
-        assert schedule.measure_pressure(time.clock_gettime(0)) < 1
-        for request in requests:
-            admission.record_token(request, request is not requests[-1], PAUSE_S + INTERVAL_S, 0.0)
-        assert (schedule.cost_per_s, admission.mean_latency_s) == (INITIAL_COST_PER_S, 0)
-        assert schedule.measure_pressure(time.clock_gettime(0)) == 0
+        assert (route.pressure, admission.planner.mean_latency_s) == pytest.approx((0, 0), abs=0.001)
+        assert route.predict_prompt_s(0.1) == pytest.approx(0.1, abs=0.01)

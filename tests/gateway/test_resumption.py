@@ -99,7 +99,7 @@ async def hand_over(attempt, members, offering_members):
     for index, member in enumerate(members):
         member.connection.call = mock.AsyncMock()
         member.loaded_blocks = [("manifest", index)] if member in offering_members else []
-    Resumption(mock.Mock(), mock.Mock(select_route=lambda *_, **__: [members])).start_due_handover(attempt)
+    Resumption(mock.Mock(), mock.Mock(select_members=lambda *_: members)).start_due_handover(attempt)
     await asyncio.sleep(0)
 
 

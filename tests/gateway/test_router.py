@@ -9,12 +9,14 @@ import pytest
 from shardex.audit.rates import MAX_LAG_JOB_COUNT
 from shardex.chain.layout import JobSize
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.scheduler.admission.costs import Deadlines
+from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.router import PACED_ROTATION_DURATION_S, Router
+from shardex.gateway.scheduler.routing.router import MAX_ROTATION_DURATION_S, RoutedJob, Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
-LAYOUT = types.SimpleNamespace(block_count=BLOCK_COUNT, parameter_counts=[200_000] * BLOCK_COUNT)
+JOB = RoutedJob("model", [JobSize(0, 0)] * BLOCK_COUNT)
 
 
 class LinkingMember(MemberState):
@@ -45,26 +47,29 @@ def create_router(holder_count, outbound_share=0.0):
     return router, directory
 
 
-def select_route(router, previous_members=(), rotation_duration_s=None):
-    return router.select_route("model", LAYOUT, previous_members, False, rotation_duration_s)
+def select_route(router, previous_members=(), job=JOB):
+    return router.create_route("model", router.select_members(job, previous_members), False, job.is_compute_bound)
 
 
-def count_paced_routes(router, job_count, prompt_token_count=0, is_waiting=False):
-    counts = collections.Counter()
-    for index in range(job_count):
-        members = select_route(router, rotation_duration_s=PACED_ROTATION_DURATION_S).members
+def count_routes(router, layout, job_count, prompt_token_count=24, is_waiting=False, planner=None):
+    """Start jobs that never end. Return the number on each route."""
+    counts, planner = collections.Counter(), planner or Planner(Deadlines())
+    for _ in range(job_count):
+        job = planner.create_reservation("model", layout, "account", prompt_token_count, 0, 100, 0.0)
+        members = router.select_members(
+            RoutedJob("model", job.sizes, False, lambda each, job=job: planner.rate_route(job, each, 0.0))
+        )
+        planner.start_attempt(job, members, 0.0)
+        if not is_waiting:
+            planner.record_token(job, None, 0.0)
         counts[tuple(members)] += 1
-        for member in members:
-            member.start_job()
-            member.context_token_count += prompt_token_count
-            member.waiting_prompts[index] = prompt_token_count * is_waiting
     return counts
 
 
 @pytest.mark.parametrize("holder_count", [2, 20, 100])
 def test_every_member_gets_jobs_over_two_links_that_were_opened_ahead(holder_count):
     router, directory = create_router(holder_count, outbound_share=0.5 * (holder_count > 2))
-    router.maintain_chains({"model": BLOCK_COUNT})
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
     routes = [select_route(router) for _ in range(20 * holder_count)]
     assert {member for route in routes for member in route.members} == set(directory.members.values())
     assert max(len(member.linked_ids) for member in directory.members.values()) == 2
@@ -73,34 +78,48 @@ def test_every_member_gets_jobs_over_two_links_that_were_opened_ahead(holder_cou
     assert sum(inner_edges) / len(inner_edges) < 0.1
 
 
-@pytest.mark.parametrize(("prompt_token_count", "expected_counts"), [(24, [128, 72]), (900, [89, 89, 22])])
-def test_jobs_fill_one_chain_before_the_next(monkeypatch, prompt_token_count, expected_counts):
-    monkeypatch.setattr("time.time", lambda: 0.0)
+@pytest.mark.parametrize(("prompt_token_count", "expected_counts"), [(24, [200, 100]), (900, [168, 132])])
+def test_jobs_fill_one_chain_before_the_next(model, prompt_token_count, expected_counts):
     router, _ = create_router(3)
-    assert list(count_paced_routes(router, 200, prompt_token_count).values()) == expected_counts
+    assert list(count_routes(router, model.layout, 300, prompt_token_count).values()) == expected_counts
 
 
-@pytest.mark.parametrize("holder_count", [1, 3, 12])
-def test_every_holder_has_an_equal_turn_within_ten_minutes(monkeypatch, holder_count):
+def test_job_passes_over_a_chain_whose_memory_is_reserved(model):
+    router, directory = create_router(3)
+    size = model.layout.compute_job_size(1, 24 + 99, 24)
+    for member in directory.holders["model", 1]:
+        member.max_job_size = JobSize(5 * size.memory_bytes, 1 << 30)
+    assert list(count_routes(router, model.layout, 12).values()) == [5, 5, 2]
+
+
+@pytest.mark.parametrize(
+    ("holder_count", "mean_age_s", "expected_turn_s"), [(1, 25, 480), (3, 25, 160), (12, 25, 40), (3, 0.2, 10)]
+)
+def test_every_holder_has_an_equal_turn_within_ten_minutes(monkeypatch, holder_count, mean_age_s, expected_turn_s):
+    clock = types.SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr("shardex.gateway.scheduler.routing.router.get_monotonic_s", lambda: clock.now_s)
     router, directory = create_router(holder_count)
-    job_counts = collections.Counter()
-    for second in range(480):
-        monkeypatch.setattr("time.time", lambda second=second: second + 0.5)
-        job_counts.update(select_route(router, rotation_duration_s=PACED_ROTATION_DURATION_S).members)
-    assert job_counts == dict.fromkeys(directory.members.values(), 480 // holder_count)
+    directory.members["0-0"].load.job_count, routes = 1, []
+    for clock.now_s in range(1000, 1000 + int(MAX_ROTATION_DURATION_S)):
+        router.maintain_chains({"model": BLOCK_COUNT}, {"model": mean_age_s})
+        routes.append(select_route(router).members)
+    assert collections.Counter(itertools.chain(*routes)) == dict.fromkeys(
+        directory.members.values(), 480 // holder_count
+    )
+    assert {len(list(turn)) for _, turn in itertools.groupby(routes)} == {expected_turn_s}
 
 
 @pytest.mark.parametrize("is_disconnected", [False, True])
 @pytest.mark.parametrize("failed_ids", [("1-0", "2-0"), ("1-0", "2-1")])
 def test_two_chains_that_lose_different_blocks_leave_a_linked_one(failed_ids, is_disconnected):
     router, directory = create_router(2)
-    router.maintain_chains({"model": BLOCK_COUNT})
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
     for member in map(directory.members.get, failed_ids):
         member.is_unresponsive = not is_disconnected
         if is_disconnected:
             directory.holders[member.chain_block].remove(member)
             directory.loaders[member.chain_block].remove(member)
-    router.maintain_chains({"model": BLOCK_COUNT})
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
     routes = [select_route(router) for _ in range(20)]
     assert {member.member_id for route in routes for member in route.members} == directory.members.keys() - failed_ids
     assert not any(any(route.relayed_edges[1:-1]) for route in routes)
@@ -144,27 +163,21 @@ def test_member_at_its_lag_bound_gets_no_job():
     assert select_route(router).members[2].member_id == "2-0"
 
 
-def test_jobs_stay_together_when_a_holder_of_their_chain_fails(monkeypatch):
-    monkeypatch.setattr("time.time", lambda: 0.0)
+def test_jobs_stay_together_when_a_holder_of_their_chain_fails(model):
     router, _ = create_router(3)
-    (chain,) = count_paced_routes(router, 5)
+    (chain,) = count_routes(router, model.layout, 5)
     chain[1].is_unresponsive = True
-    (repaired_chain,) = count_paced_routes(router, 16)
+    (repaired_chain,) = count_routes(router, model.layout, 16)
     assert [old is new for old, new in zip(chain, repaired_chain, strict=True)] == [True, False, True, True]
+    assert tuple(select_route(router, chain).members) == repaired_chain
     chain[1].is_unresponsive = False
-    assert list(count_paced_routes(router, 16)) == [chain]
+    assert list(count_routes(router, model.layout, 16)) == [chain]
 
 
-@pytest.mark.parametrize(("token_count", "expected_counts"), [(24, [12]), (8000, [3, 3, 3, 3])])
-def test_backlog_of_long_prompts_spreads_over_holders_and_standbys(monkeypatch, token_count, expected_counts):
-    monkeypatch.setattr("time.time", lambda: 0.0)
-    router, directory = create_router(3)
-    directory.members["standby"] = standby = LinkingMember("standby", directory.members)
-    directory.loaders["model", 0].append(standby)
-    job_counts = collections.Counter()
-    for members, count in count_paced_routes(router, 12, token_count, is_waiting=True).items():
-        job_counts[members[0]] += count
-    assert list(job_counts.values()) == expected_counts
+@pytest.mark.parametrize(("token_count", "expected_counts"), [(24, [12]), (8000, [4, 4, 4])])
+def test_backlog_of_long_prompts_spreads_over_the_chains(model, token_count, expected_counts):
+    router, _ = create_router(3)
+    assert list(count_routes(router, model.layout, 12, token_count, is_waiting=True).values()) == expected_counts
 
 
 def test_link_that_does_not_open_is_awaited_once_and_requested_less_and_less_often(monkeypatch):
@@ -179,16 +192,15 @@ def test_link_that_does_not_open_is_awaited_once_and_requested_less_and_less_oft
     router, directory = create_router(1)
     directory.members["1-0"].round_trip_s = 0.02
     for clock.now_s in range(100, 400):
-        router.maintain_chains({"model": BLOCK_COUNT})
+        router.maintain_chains({"model": BLOCK_COUNT}, {})
         assert select_route(router).linked_by_s == pytest.approx(100.25)
     assert [end - start for start, end in itertools.pairwise(request_times_s)] == [1, 1, 2, 4, 8, 16, 32, 60, 60, 60]
 
 
-@pytest.mark.parametrize("parameter_count", [200_000, 10**9])
+@pytest.mark.parametrize("is_compute_bound", [False, True])
 @pytest.mark.parametrize("small_size", [JobSize(99, 100), JobSize(100, 99)])
-def test_job_is_routed_to_the_only_member_that_can_hold_it(parameter_count, small_size):
+def test_job_is_routed_to_the_only_member_that_can_hold_it(is_compute_bound, small_size):
     router, directory = create_router(20)
-    layout = types.SimpleNamespace(block_count=BLOCK_COUNT, parameter_counts=[parameter_count] * BLOCK_COUNT)
     job_size, key = JobSize(100, 100), ("model", 2)
     for member in directory.members.values():
         member.max_job_size = small_size if member.chain_block == key else job_size
@@ -196,7 +208,7 @@ def test_job_is_routed_to_the_only_member_that_can_hold_it(parameter_count, smal
     large_member = next(member for member in directory.holders[key] if member not in previous_members)
     large_member.max_job_size = job_size
     for members in [previous_members, *[()] * 20]:
-        route = router.select_route("model", layout, members, False, None, job_sizes=[job_size] * BLOCK_COUNT)
+        route = select_route(router, members, RoutedJob("model", [job_size] * BLOCK_COUNT, is_compute_bound))
         assert route.members[2] is large_member
 
 
@@ -205,19 +217,19 @@ def test_retries_reach_every_member_in_backoff():
     holders, tried_members = directory.holders["model", 0], []
     for member in holders:
         member.back_off()
-    holders[0].start_job()  # The only one that accepts jobs.
+    holders[0].load.memory_bytes = 1  # The only one that accepts jobs.
     for _ in holders:
-        tried_members.append(router.select_route("model", LAYOUT, (), False, None, is_retry=True).members[0])
+        tried_members.append(router.select_members(JOB, is_retry=True)[0])
         tried_members[-1].back_off()
     assert set(tried_members) == set(holders)
 
 
 def test_chains_are_arranged_again_when_a_member_becomes_reachable():
     router, directory = create_router(2, outbound_share=1)
-    router.maintain_chains({"model": BLOCK_COUNT})
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
     chain = select_route(router).members
     for member in chain[:2]:  # With both in one chain, the other chain's first edge would stay relayed.
         member.address = NodeAddress(member.member_id, "host", 1)
     directory.introducer.revision += 1
-    router.maintain_chains({"model": BLOCK_COUNT})
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
     assert not any(select_route(router).relayed_edges[1] for _ in range(20))

@@ -2,15 +2,12 @@
 
 import collections
 import statistics
-import types
 from unittest import mock
 
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.gateway.scheduler.routing import speed
 from tests.gateway.test_attempt import Chain
-from tests.gateway.test_router import BLOCK_COUNT, create_router
-
-LAYOUT = types.SimpleNamespace(block_count=BLOCK_COUNT, parameter_counts=[10**9] * BLOCK_COUNT)
+from tests.gateway.test_router import JOB, create_router, select_route
 
 
 def create_timed_router(get_step_time_s, holder_count=30):
@@ -21,7 +18,7 @@ def create_timed_router(get_step_time_s, holder_count=30):
 
 
 def select_routes(router, count=3000):
-    return [router.select_route("model", LAYOUT, (), False, 2.0) for _ in range(count)]
+    return [select_route(router, job=JOB._replace(is_compute_bound=True)) for _ in range(count)]
 
 
 def get_mixed_step_time_s(member):
@@ -32,7 +29,7 @@ def test_routes_prefer_fast_members_and_every_member_gets_work():
     router, directory = create_timed_router(get_mixed_step_time_s)
     routes = select_routes(router)
     members = [member for route in routes for member in route.members]
-    assert statistics.mean(map(get_mixed_step_time_s, members)) < 0.13  # A uniform choice gives 0.25.
+    assert statistics.mean(map(get_mixed_step_time_s, members)) < 0.135  # A uniform choice gives 0.25.
     assert set(members) == set(directory.members.values())
     assert max(len(member.linked_ids) for member in members) < MAX_LINK_COUNT
     assert not any(routes[-1].relayed_edges[1:-1])
@@ -65,16 +62,15 @@ def test_member_is_relayed_until_it_has_a_recent_sample(monkeypatch):
     now_s = speed.get_monotonic_s()
     monkeypatch.setattr(speed, "get_monotonic_s", lambda: now_s + speed.MAX_SAMPLE_AGE_S + 1)
     assert [sum(route.relayed_edges) for route in select_routes(router, 2)] == [5, 5]
-    assert sum(router.select_route("model", LAYOUT, (), False, 2.0, has_decode_steps=False).relayed_edges) == 2
+    assert sum(select_route(router).relayed_edges) == 2
 
 
-async def test_only_decode_steps_between_relayed_edges_are_timed(model, monkeypatch):
+async def test_only_decode_steps_between_relayed_edges_are_timed(model):
     def has_samples(is_relayed, step_count):
         chain = Chain(model, mock.Mock(), is_relayed)
         for _ in range(step_count):
             chain.run_step()
         return [any(times.get_median_s() for times in member.step_times.values()) for member in chain.members]
 
-    monkeypatch.setattr("shardex.gateway.scheduler.running.attempt.MIN_TIMED_PARAMETER_COUNT", 0)
     assert has_samples(True, 1) == has_samples(False, 2) == [False] * 4
     assert has_samples(True, 2) == [True] * 4

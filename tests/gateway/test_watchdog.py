@@ -1,17 +1,22 @@
 import asyncio
+import contextlib
 import types
 from unittest import mock
 
 import pytest
 
 from shardex.chain.messages import JobProgress, Ping
+from shardex.errors import OverloadedError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
-from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.admission.costs import Deadlines
+from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.running.watchdog import Watchdog
+from shardex.gateway.scheduler.running.watchdog import SILENCE_MARGIN_S, Watchdog
 from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6
+TIMEOUT_S = 10.0
+TOKEN_COUNT = 100
 PROMPT_TOKEN_COUNT = 8000
 
 
@@ -39,9 +44,8 @@ class WaitingAttempt:
         manifest_id="model",
         prompt_token_count=PROMPT_TOKEN_COUNT,
         max_token_count=8100,
-        batch_interval_s=0.0,
         relayed_edges=[False] * 100,
-        first_token_timeout_s=10.0,
+        first_token_timeout_s=TIMEOUT_S,
     )
     issued_count, committed_count, branch = PROMPT_TOKEN_COUNT, 0, 0
 
@@ -72,38 +76,43 @@ def create_progress(positions_per_s, passes_per_s=0):
 STEADY_PROGRESS = create_progress(50)
 
 
-@pytest.fixture
-def paced_chain(monkeypatch):
-    """Under load, its prompts fail over as soon as a ping expires."""
-    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.06)
-    monkeypatch.setattr(AdmissionControl, "is_idle", False)
-
-
-@pytest.fixture(params=["paced-loaded", "paced-idle", "unpaced-loaded", "unpaced-idle"])
+@pytest.fixture(params=["loaded", "idle"])
 def margin_s(request, monkeypatch):
-    """Run a test on each kind of chain. Return how much longer than the ping timeout an attempt waits."""
-    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.06 * request.param.startswith("paced"))
-    monkeypatch.setattr(AdmissionControl, "is_idle", request.param.endswith("idle"))
-    return 0.0 if request.param == "paced-loaded" else 0.75
+    """Run a test on paced and unpaced routes. Return how much longer than the ping timeout an attempt waits."""
+    monkeypatch.setattr(Planner, "is_idle", request.param == "idle")
+    return SILENCE_MARGIN_S
 
 
-def measure_failover_delays(model, routes, report_progress=STEADY_PROGRESS, timeout_s=5, committed_count=0):
-    """Run one attempt for up to `timeout_s` on each route, given as round trips. Return when each failed, or None."""
+def measure_failover_delays(
+    model,
+    routes,
+    report_progress=STEADY_PROGRESS,
+    timeout_s=5,
+    committed_count=0,
+    slack_s=TIMEOUT_S,
+    prompt_delay_s=0.0,
+):
+    """Run one attempt for up to `timeout_s` on each route, given as round trips. Return when each failed, or None.
+
+    Its next token is due in `slack_s`, and recent prompts have taken `prompt_delay_s`.
+    """
     delays_s = []
 
     @run_in_virtual_time
     async def run_attempts():
-        attempts = []
+        jobs, planner, loop = {}, Planner(Deadlines()), asyncio.get_running_loop()
         router = types.SimpleNamespace(has_alternative=lambda *_: True)
-        watchdog = Watchdog(types.SimpleNamespace(members={}), router, AdmissionControl(Deadlines()), attempts)
-        task = asyncio.create_task(watchdog.run())
+        task = asyncio.create_task(Watchdog(types.SimpleNamespace(members={}), router, planner, jobs).run())
         for round_trips_s in routes:
             await asyncio.sleep(20)
-            attempts[:] = [attempt := WaitingAttempt(model, round_trips_s, report_progress)]
-            attempt.committed_count = committed_count
+            attempt = WaitingAttempt(model, round_trips_s, report_progress)
+            jobs[attempt] = job = planner.create_reservation("model", model.layout, "account", 24, 0, 1000, loop.time())
+            job.route = mock.Mock(predict_prompt_s=lambda compute_s: prompt_delay_s + compute_s, compute_frame_s=float)
+            attempt.committed_count, job.token_count = committed_count, min(1, committed_count)
+            job.admitted_at_s += loop.time() + slack_s - job.get_deadline_s()
             done, _ = await asyncio.wait([attempt.ended], timeout=timeout_s)
-            delays_s.append(asyncio.get_running_loop().time() - attempt.issued_at_s if done else None)
-            attempts.clear()
+            delays_s.append(loop.time() - attempt.issued_at_s if done else None)
+            jobs.clear()
         assert not task.done()
 
     run_attempts()
@@ -142,10 +151,10 @@ def test_attempt_fails_over_only_if_a_member_does_not_answer(model, margin_s):
 def test_new_requests_avoid_a_silent_member_without_the_margin(model, monkeypatch):
     inspect_attempt, delays_s = Watchdog._inspect_attempt, []
 
-    def record_delay(watchdog, attempt, now_s):
+    def record_delay(watchdog, attempt, job, now_s):
         if attempt.members[-1].is_unresponsive:
             delays_s.append(now_s - attempt.issued_at_s)
-        inspect_attempt(watchdog, attempt, now_s)
+        inspect_attempt(watchdog, attempt, job, now_s)
 
     monkeypatch.setattr(Watchdog, "_inspect_attempt", record_delay)
     measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [10.0]])
@@ -157,10 +166,11 @@ def test_member_whose_answer_follows_an_upload_does_not_fail_over(model, monkeyp
     assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9 + margin_s]]) == [None]
 
 
-def test_ping_timeout_adapts_to_a_minority_of_slow_members(model, margin_s):
+@pytest.mark.usefixtures("margin_s")
+def test_ping_timeout_adapts_to_a_minority_of_slow_members(model):
     routes = [[0.001] * (BLOCK_COUNT - 2) + [0.4] * 2] * 20
-    delays_s = measure_failover_delays(model, routes)
-    assert (delays_s[0] is None) == (margin_s > 0)
+    delays_s = measure_failover_delays(model, routes, slack_s=0.7)
+    assert delays_s[0] is not None
     assert delays_s[-1] is None
 
 
@@ -179,36 +189,29 @@ def test_ping_timeout_adapts_to_round_trips_of_seconds(model):
     assert measure_failover_delays(model, [[2.5] * BLOCK_COUNT] * 10)[-1] is None
 
 
-def test_paced_stream_that_is_ahead_of_its_deadlines_outwaits_a_short_pause(model, monkeypatch):
-    monkeypatch.setattr(WaitingAttempt.ticket, "prompt_token_count", PROMPT_TOKEN_COUNT - 100)
-    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.12)
-    routes = [[0.001] * (BLOCK_COUNT - 1) + [10.0]]
-    (delay_s,) = measure_failover_delays(model, routes, committed_count=PROMPT_TOKEN_COUNT - 1)
-    assert 1.5 <= delay_s < 2.6
-
-
-@pytest.mark.parametrize(("is_idle", "expected_s"), [(False, [0.45, 1.25, 3.0]), (True, [1.2, 1.25, 3.0])])
-def test_older_paced_streams_fail_over_later(model, monkeypatch, is_idle, expected_s):
-    monkeypatch.setattr(AdmissionControl, "is_idle", is_idle)
-    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.12)
-    delays_s = []
-    for token_count in (0, 50, 200):
-        monkeypatch.setattr(WaitingAttempt, "issued_count", PROMPT_TOKEN_COUNT + token_count + 1)
-        route = [0.001] * (BLOCK_COUNT - 1) + [100]
-        delays_s += measure_failover_delays(model, [route], committed_count=PROMPT_TOKEN_COUNT + token_count)
+@pytest.mark.parametrize(("is_idle", "expected_s"), [(False, [0.45, 1.2, 2.95]), (True, [0.45, 1.2, 1.2])])
+def test_stream_outwaits_a_pause_as_far_as_it_is_ahead(model, monkeypatch, is_idle, expected_s):
+    monkeypatch.setattr(Planner, "is_idle", is_idle)
+    monkeypatch.setattr(WaitingAttempt, "issued_count", PROMPT_TOKEN_COUNT + 1)
+    routes, delays_s = [[0.001] * (BLOCK_COUNT - 1) + [100]], []
+    for slack_s in (0.6, 2, 20):
+        delays_s += measure_failover_delays(model, routes, committed_count=PROMPT_TOKEN_COUNT, slack_s=slack_s)
     assert delays_s == pytest.approx(expected_s, abs=0.1)
 
 
-@pytest.mark.parametrize(("batch_interval_s", "is_idle"), [(0.0, False), (0.06, True)], ids=["unpaced", "idle"])
-def test_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one(
-    model, monkeypatch, batch_interval_s, is_idle
-):
-    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", batch_interval_s)
-    monkeypatch.setattr(AdmissionControl, "is_idle", is_idle)
+@pytest.mark.usefixtures("margin_s")
+@pytest.mark.parametrize("prompt_delay_s", [0.0, 0.2])
+def test_prompt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one(model, prompt_delay_s):
     routes = [[0.001] * (BLOCK_COUNT - 1) + [delay_s] for delay_s in (10.0, 0.9)]
-    paused_delay_s, busy_delay_s = measure_failover_delays(model, routes)
-    assert 1.1 <= paused_delay_s < 1.3
-    assert busy_delay_s is None
+    paused_s, busy_s = measure_failover_delays(model, routes, timeout_s=1.3, slack_s=2, prompt_delay_s=prompt_delay_s)
+    assert 1.05 <= paused_s < 1.3
+    assert busy_s is None
+
+
+@pytest.mark.usefixtures("margin_s")
+def test_prompt_leaves_a_silent_member_early_if_only_that_keeps_it_on_time(model):
+    routes = [[0.001] * (BLOCK_COUNT - 1) + [10.0]]
+    assert measure_failover_delays(model, routes, slack_s=2, prompt_delay_s=1.3)[0] < 0.6
 
 
 def test_sustained_silence_is_measured_from_the_ping_and_not_from_the_step(model, monkeypatch):
@@ -218,14 +221,70 @@ def test_sustained_silence_is_measured_from_the_ping_and_not_from_the_step(model
         return None if isinstance(request, Ping) else member.report_progress()
 
     monkeypatch.setattr(DelayedMember, "call", call)
-    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.002]], timeout_s=20) == [None]
+    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.002]], timeout_s=20, slack_s=100) == [None]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="busy-volunteer: under load, a paced chain's prompt fails over after one ping timeout",
+class SlowMember(MemberState):
+    def __init__(self, round_trip_s):
+        super().__init__("member")
+        self.connection, self.round_trip_s, self.delay_s = FakeConnection(), round_trip_s, 0.0
+
+    async def call(self, request, timeout_s):
+        await asyncio.sleep(self.round_trip_s + self.delay_s)
+        return None if isinstance(request, Ping) else JobProgress()
+
+
+async def run_stream(
+    model, delays_s, step_s, first_slow_index=0, has_alternative=True, is_overloaded=False, round_trip_s=0.04
+):
+    """Return the indices of the avoided members, and the number of tokens before the attempt ended.
+
+    With four members and the default round trip, a token may take 0.3 s.
+    """
+    loop, members = asyncio.get_running_loop(), [SlowMember(round_trip_s) for _ in delays_s]
+    admission = AdmissionControl(Deadlines())
+    job = admission.planner.create_reservation("model", model.layout, "account", 1, 0, TOKEN_COUNT, loop.time())
+    admission.planner.admit_request(job, None, loop.time())
+    admission.planner.start_attempt(job, members, loop.time())
+    admission.limit.has_room = lambda *_: not is_overloaded
+    attempt = mock.Mock(model=model, members=members, issued_count=1, committed_count=0, ended=loop.create_future())
+    attempt.issued_at_s, attempt.end = loop.time(), attempt.ended.set_result
+    router = mock.Mock(count_preferred_members=lambda _: int(has_alternative))
+    watchdog = Watchdog(types.SimpleNamespace(members={}), router, admission.planner, {attempt: job})
+    tasks = asyncio.gather(watchdog.run(), admission.run())
+    while job.token_count < TOKEN_COUNT and not attempt.ended.done():
+        is_slow = job.token_count >= first_slow_index
+        for member, delay_s in zip(members, delays_s, strict=True):
+            member.delay_s = delay_s * is_slow
+        with contextlib.suppress(OverloadedError):
+            admission.require_capacity("model", "other")
+        await asyncio.sleep(step_s if is_slow else 0.15)
+        admission.record_token(job, attempt.issued_at_s)
+        attempt.issued_at_s = loop.time()
+    assert not tasks.done()
+    return [index for index, member in enumerate(members) if member.backoff_until_s], job.token_count
+
+
+@pytest.mark.parametrize(
+    ("delays_s", "step_s", "options", "expected_indices", "expected_counts"),
+    [
+        pytest.param([0, 0, 0.1, 0], 0.5, {}, [2], range(12), id="busy machine"),
+        pytest.param([0.2, 0, 0, 0], 0.5, {}, [0], range(12), id="busy first member"),
+        pytest.param([0, 0, 0.2, 0], 0.4, {"round_trip_s": 1e-4}, [2], range(12), id="loopback"),
+        pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 40}, [2], range(60, 70), id="slack is used first"),
+        pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 60}, [2], [TOKEN_COUNT], id="slack suffices"),
+        pytest.param([0, 0, 0.1, 0], 0.28, {}, [2], [TOKEN_COUNT], id="slow but on time"),
+        pytest.param([0, 0, 0.1, 0], 0.5, {"has_alternative": False}, [2], [TOKEN_COUNT], id="only holder"),
+        pytest.param([0, 0, 0.1, 0], 0.5, {"is_overloaded": True}, [2], [TOKEN_COUNT], id="no room elsewhere"),
+        pytest.param([0, 0, 0, 0], 0.5, {}, [], [TOKEN_COUNT], id="delayed steps implicate no neighbour"),
+        pytest.param([0.1] * 4, 0.5, {}, [], [TOKEN_COUNT], id="general overload"),
+        pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {}, [], [TOKEN_COUNT], id="uneven waits for busy cores"),
+    ],
 )
-@pytest.mark.usefixtures("paced_chain")
-def test_paced_attempt_outwaits_a_member_on_a_busy_machine(model):
-    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9]]) == [None]
+@run_in_virtual_time
+async def test_only_a_slow_member_is_avoided_and_only_a_stream_at_risk_fails_over(
+    model, delays_s, step_s, options, expected_indices, expected_counts
+):
+    avoided_indices, token_count = await run_stream(model, delays_s, step_s, **options)
+    assert avoided_indices == expected_indices
+    assert token_count in expected_counts

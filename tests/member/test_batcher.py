@@ -50,8 +50,8 @@ class FakeMember:
             compute_step_cost=lambda _, __, token_count: token_count * parameter_count,
         )
         self.loaded = LoadedBlock(None, block_index, self, layout)
-        self.gateway, self.meter = mock.Mock(), HopMeter()
-        self.batcher = batcher_type(self, self.end_jobs, self.meter, lambda: [self.gateway])
+        self.meter = HopMeter()
+        self.batcher = batcher_type(self, self.end_jobs, self.meter)
         self.passes = []
         self.loop = asyncio.get_running_loop()
         self.started_at_s = self.loop.time()
@@ -172,20 +172,6 @@ async def test_short_prompt_is_sliced_only_beside_a_stream_of_an_earlier_burst(t
 
 
 @run_in_virtual_time
-async def test_first_member_of_a_paced_chain_waits_without_blocking():
-    member = FakeMember(SMALL_PARAMETER_COUNT, block_index=0)
-    await asyncio.sleep(1)
-    await wait_for_jobs([member.start_job(b"p", interval_s=0.06)])
-    jobs = [member.start_job(b"p", interval_s=0.06)]
-    await asyncio.sleep(0.03)
-    member.gateway.defer_reading.assert_called_once_with(True)
-    jobs.append(member.start_job(b"p", interval_s=0.06))
-    await wait_for_jobs(jobs)
-    assert list(map(len, member.passes)) == [1, 2]
-    assert jobs[0].finished_at_s == pytest.approx(1.06, abs=0.002)
-
-
-@run_in_virtual_time
 async def test_long_pass_runs_in_a_thread():
     member = FakeMember(MAX_INLINE_COST)
     with mock.patch.object(member.loop, "run_in_executor", wraps=member.loop.run_in_executor) as run_in_executor:
@@ -225,13 +211,3 @@ async def test_every_row_is_computed_once_and_in_order(seed):
         member.end_jobs([job])
 
     await asyncio.gather(*[run_request() for _ in range(20)])
-
-
-@run_in_virtual_time
-async def test_stream_that_misses_a_long_turn_waits_half_an_interval():
-    member = FakeMember(SMALL_PARAMETER_COUNT, block_index=0)
-    await wait_for_jobs(jobs := [member.start_job(b"p", interval_s=0.12) for _ in range(2)])
-    for job in jobs:
-        member.send_step(job)
-        await wait_for_jobs([job])
-    assert [job.finished_at_s for job in jobs] == pytest.approx([0.12, 0.18], abs=0.002)

@@ -47,14 +47,12 @@ class ChainLayout:
         self.parameter_counts = [layer_count * architecture.layer_parameter_count for layer_count in layer_counts]
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
         # The multiplications of one query with one earlier position.
-        self._attention_counts = [
-            2 * count * architecture.head_count * architecture.head_size for count in layer_counts
-        ]
+        self.attention_counts = [2 * count * architecture.head_count * architecture.head_size for count in layer_counts]
 
     def compute_step_cost(self, block_index: int, position: int, token_count: int) -> int:
         """Return the work of `token_count` positions from `position`, in multiplications, without reading weights."""
         query_count = max(token_count, ROWS_PER_MEMORY_READ)
-        attention_count = query_count * (position + token_count // 2) * self._attention_counts[block_index]
+        attention_count = query_count * (position + token_count // 2) * self.attention_counts[block_index]
         return token_count * self.parameter_counts[block_index] + attention_count
 
     def compute_job_memory_bytes(self, block_index: int, token_count: int, waiting_count: int) -> int:

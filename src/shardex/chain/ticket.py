@@ -37,7 +37,7 @@ class Ticket(Struct, frozen=True, array_like=True):
     member_ids: list[str]  # By block index.
     sequences: list[int]  # By block index; each counts the tickets of one session.
     relayed_edges: list[bool]  # By edge index. The first and last edges end at the gateway, so they are True.
-    batch_interval_s: float = 0.0  # How long the first member may wait between batches, to make them larger.
+    batch_interval_s: float = 0.0  # The longest time between the frames of a paced route; 0 if it is not paced.
     # Draft positions that the gateway may roll back in all. If not 0, the job is speculative and only EndJob ends it.
     max_rejected_count: int = 0
     is_retained: bool = False  # The members keep their KV caches after the job, for a later one to extend.

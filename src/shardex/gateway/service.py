@@ -2,13 +2,19 @@
 
 import asyncio
 import contextlib
+import enum
+from collections import Counter
+from collections.abc import Callable
+from typing import TypeVar
 
 from shardex.accounting.service import create_reader
 from shardex.accounting.writer import FLUSH_TIMEOUT_S
 from shardex.errors import RevokedError
 from shardex.gateway.frontend.server import run_api
+from shardex.gateway.scheduler.admission.planner import RefusalCause
 from shardex.gateway.scheduler.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
 from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.scheduler.running.watchdog import FailoverCause
 from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
@@ -19,6 +25,8 @@ DRAIN_TIMEOUT_S = 5.0
 START_TIMEOUT_S = 20.0  # The API then opens, so that it can report why the store accepts no write.
 _POLL_INTERVAL_S = 0.05
 _REVOCATION_POLL_INTERVAL_S = 1.0
+
+_CauseT = TypeVar("_CauseT", bound=enum.Enum)
 
 
 async def run_gateway(node: Node) -> None:
@@ -89,11 +97,23 @@ async def _wait_for_task(task: asyncio.Task[None]) -> None:
     await asyncio.shield(task)
 
 
+def _add_counters(node: Node, name: str, causes: type[_CauseT], counts: Counter[_CauseT]) -> None:
+    def create_getter(cause: _CauseT) -> Callable[[], float]:
+        return lambda: counts[cause]
+
+    for cause in causes:
+        node.metrics.add(f"{name}_{cause.value}_total", f"The {name} with cause {cause.value}.", create_getter(cause))
+
+
 def _add_metrics(node: Node, engine: Engine) -> None:
-    add = node.metrics.add
+    add, planner = node.metrics.add, engine.admission.planner
     add("running_requests", "Requests between admission and commit.", lambda: engine.admission.running_count)
-    add("concurrency_limit", "The limit on weighted running requests.", lambda: engine.admission.limit.max_level)
-    add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: engine.admission.mean_latency_s)
+    add("concurrency_limit", "The limit on admitted work, in cores.", lambda: engine.admission.limit.max_level)
+    add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: planner.mean_latency_s)
+    add("pacing_interval_seconds", "The time between a paced chain's frames.", planner.get_pacing_interval_s)
+    add("pressure", "The delay that the chains share, divided by its target.", lambda: planner.pressure)
+    _add_counters(node, "refusals", RefusalCause, planner.refusal_counts)
+    _add_counters(node, "failovers", FailoverCause, engine.chains.watchdog.failover_counts)
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
     add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.chains.failover_count)
     add("closed_streams_total", "Streams that this gateway recorded for another.", lambda: engine.closer.closed_count)

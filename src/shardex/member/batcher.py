@@ -30,7 +30,6 @@ from shardex.member.hop_meter import HopMeter
 from shardex.member.job import Job
 from shardex.model.execution.block import BlockStep
 from shardex.tasks import start_task
-from shardex.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +45,6 @@ MAX_TOKEN_GAP_FACTOR = 1.5  # Of a stream's time per token without prompts.
 # Streams with fewer tokens and the short prompts beside them are one burst, whose first tokens are due together.
 MAX_BURST_TOKEN_COUNT = 8
 MIN_PIPELINED_JOB_COUNT = 3  # Fewer rows take as long even in Q4.
-MAX_SKIPPED_INTERVAL_S = 0.1  # Two such intervals still meet the default deadline of a token.
 _SPEED_WEIGHT = 0.25
 _TIMER_RESOLUTION_S = 0.001
 _get_cache, _get_sampling = operator.attrgetter("cache"), operator.attrgetter("ticket.sampling")
@@ -81,13 +79,11 @@ class Batcher:
         forwarder: Forwarder,
         handle_error: Callable[[list[Job]], None],
         meter: HopMeter,
-        list_gateways: Callable[[], Iterable[Connection]],
     ) -> None:
         self.activity_count = 0  # Received prefill steps, and passes.
         self._forwarder = forwarder
         self._handle_error = handle_error
         self._meter = meter
-        self._list_gateways = list_gateways
         self._decoding_jobs: dict[Job, float] = {}  # Streams with a pending step, and since when; oldest first.
         self._prompts: dict[Job, _Prompt] = {}
         self._streams: dict[Job, float] = {}  # Jobs past their prompt, and when their last turn started.
@@ -97,8 +93,7 @@ class Batcher:
         self._prefill_duration_s = 0.0  # Of the last prefill pass.
         self._max_token_gap_s = 0.0  # 0 if no ticket has stated a time per token.
         self._prefill_timer: asyncio.TimerHandle | None = None
-        self._interval_s = 0.0  # Between turns, as the latest jobs' tickets ask.
-        self._is_first_block = False
+        self._interval_s = 0.0  # Between the scheduler's frames, as the latest jobs' tickets state it.
         self._is_scheduled = False
         self._started_at_s = 0.0
         self._loop = asyncio.get_running_loop()
@@ -126,7 +121,7 @@ class Batcher:
         first_job, job_count, streams = jobs[0], len(jobs), self._streams
         _, block_index, block, layout = first_job.loaded
         is_paced = first_job.ticket.batch_interval_s > 0
-        if self._is_scheduled or (not block_index if is_paced else self._prompts or job_count < len(streams)):
+        if self._is_scheduled or (not is_paced and (self._prompts or job_count < len(streams))):
             return False
         position_count, row_count = sum(frame.positions), len(frame.rows) // first_job.row_size_bytes
         step_cost = layout.compute_step_cost(block_index, position_count // job_count, 1)
@@ -167,7 +162,6 @@ class Batcher:
     def _adopt_timing(self, job: Job) -> None:
         ticket = job.ticket
         self._interval_s = min(self._interval_s, ticket.batch_interval_s) if self._prompts else ticket.batch_interval_s
-        self._is_first_block = job.loaded.block_index == 0
         # The time that a gateway measures includes this member's slices, so it must not lengthen them in turn.
         gap_s = MAX_TOKEN_GAP_FACTOR * ticket.max_decode_wait_s * job.loaded.layout.block_count
         self._max_token_gap_s = min(self._max_token_gap_s or gap_s, gap_s) if self._prompts else gap_s
@@ -190,36 +184,8 @@ class Batcher:
             self._is_scheduled = True
             self._loop.call_soon(self._run_turn)
 
-    def _wait_for_turn(self) -> None:
-        """Let steps accumulate at the head of a paced chain. They then cross every later edge in one frame.
-
-        A stream that missed this turn must not wait for a whole further interval if that would make it late.
-        """
-        due_at_s = self._started_at_s + self._interval_s
-        if self._interval_s > MAX_SKIPPED_INTERVAL_S and self._streams:
-            due_at_s = max(min(self._streams.values()) + self._interval_s, due_at_s - self._interval_s / 2)
-        delay_s = due_at_s - get_monotonic_s()
-        if delay_s > _TIMER_RESOLUTION_S:
-            self._is_scheduled = True
-            gateways = list(self._list_gateways())
-            for gateway in gateways:
-                gateway.defer_reading(True)
-            self._loop.call_later(delay_s, self._end_wait, gateways)
-
-    def _end_wait(self, gateways: list[Connection]) -> None:
-        for gateway in gateways:
-            gateway.defer_reading(False)
-        # The sockets are polled between two iterations' callbacks.
-        self._loop.call_soon(self._loop.call_soon, self._run_turn)
-
     def _run_turn(self) -> None:
-        if not self._decoding_jobs and not self._prompts:
-            self._is_scheduled = False
-            return
         self._started_at_s = get_monotonic_s()
-        self._run_remaining_steps()
-
-    def _run_remaining_steps(self) -> None:
         if self._decoding_jobs:
             self._run_pass(self._take_decode_pass(), self._run_prompts)
         elif self._compute_prefill_delay_s():
@@ -250,9 +216,7 @@ class Batcher:
                 self._prefill_timer.cancel()
             self._prefill_timer = self._loop.call_later(delay_s, self._schedule_turn)
         elif self._is_scheduled:
-            self._loop.call_soon(self._run_remaining_steps if self._interval_s else self._run_turn)
-        elif self._is_first_block and self._interval_s:
-            self._wait_for_turn()
+            self._loop.call_soon(self._run_turn)
 
     def _take_decode_pass(self) -> Pass:
         """Take the pending steps of the streams of the oldest one's block."""
@@ -284,15 +248,16 @@ class Batcher:
         return Pass(jobs, steps, cost, queued_at_s, False)
 
     def _compute_max_job_count(self, job: Job, step_cost: int) -> int:
-        """Limit a batch to one block's share of the streams, unless that would be cheap or its round has time to spare.
+        """Limit a batch to one block's share of the streams, unless that would be cheap or the scheduler divides them.
 
         Otherwise the streams merge into one batch that travels down the chain, and all its members but one are idle.
         See journal/peer-comparison.md.
         """
+        if self._interval_s:
+            return MAX_FRAME_STEP_COUNT
         _, block_index, _, layout = job.loaded
-        undivided_cost = max(HOP_COST, self._cost_per_s * self._interval_s / layout.block_count)
-        undivided_count = (undivided_cost - ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index]) // step_cost
-        return max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / layout.block_count), int(undivided_count))
+        undivided_count = (HOP_COST - ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index]) // step_cost
+        return max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / layout.block_count), undivided_count)
 
     def _has_priority_streams(self) -> bool:
         """Return whether prompts must yield to streams, as they do except within one burst on an unpaced chain."""

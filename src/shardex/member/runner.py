@@ -87,7 +87,7 @@ class JobRunner:
         export_hop_times(node.metrics.add, self._meter.get_totals)
         self.forwarder = Forwarder(spool, self._behavior, self._meter)
         batcher_type = LockstepBatcher if node.config.lockstep_batches else Batcher
-        self._batcher = batcher_type(self.forwarder, self._fail_batch, self._meter, self._list_gateways)
+        self._batcher = batcher_type(self.forwarder, self._fail_batch, self._meter)
         # Jobs that were ended before their first step arrived; an ordered set.
         self._cancelled_ids = collections.OrderedDict[bytes, None]()
         node.endpoint.on_message(Frame, self._handle_frame, Role.GATEWAY, Role.MEMBER)
@@ -306,9 +306,6 @@ class JobRunner:
             self.prefixes.retain_job(job, cache)
         if session := self._sessions.get(job.gateway.peer_id):
             session.unreleased_ids.add(ticket_id)
-
-    def _list_gateways(self) -> list[Connection]:
-        return [session.connection for session in self._sessions.values()]
 
     def _fail_batch(self, jobs: list[Job]) -> None:
         for job in jobs:

@@ -145,14 +145,6 @@ class Connection(TlsStream):
         self.on_close(lambda _: is_closed.set())
         await is_closed.wait()
 
-    def defer_reading(self, is_deferred: bool) -> None:
-        """While `is_deferred`, a trusted peer's messages stay in the socket, and do not wake this process."""
-        if self.allowance is None and not self._transport.is_closing():
-            if is_deferred:
-                self._transport.pause_reading()
-            else:
-                self._transport.resume_reading()
-
     def pause_writing(self) -> None:
         self._is_writable = False
 

@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+import functools
 
 from shardex.accounting.closes import Closes
 from shardex.accounting.history import History
 from shardex.accounting.service import create_archive_client
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
+from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest, OutputSink, OversizedRequestError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
-from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.slots import SlotPool
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
@@ -23,8 +25,6 @@ from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.closer import Closer
 from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.pricing import compute_max_credit
-from shardex.gateway.scheduler.running.slow_members import SWEEP_INTERVAL_S, SlowMemberMonitor
-from shardex.gateway.scheduler.running.watchdog import Watchdog
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
@@ -76,17 +76,13 @@ class Engine:
         self.is_starting = False
 
     async def run(self) -> None:
-        slow_members = SlowMemberMonitor(
-            self._router, self.admission, self.chains.recomputations, self.chains.attempts.values()
-        )
         await run_together(
             self.writer.run(),
             self._closes.run(),
             self.admission.run(),
             self.auditor.run(),
-            Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
+            self.chains.watchdog.run(),
             run_periodically(self.chains.maintain_chains, MAINTENANCE_INTERVAL_S),
-            run_periodically(slow_members.inspect_streams, SWEEP_INTERVAL_S),
             run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
             run_periodically(self._report_demand, SAMPLE_INTERVAL_S),
         )
@@ -152,17 +148,17 @@ class Engine:
     async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
         return await self.closer.close_stream(self._get_model(checkpoint.manifest), checkpoint)
 
-    def _admit_request(self, request: GenerationRequest) -> None:
+    def _admit_request(self, request: GenerationRequest, started_at_s: float) -> None:
         model = self._get_model(request.manifest)
         prefix = self.chains.prefixes.find_prefix(model, request)
-        healthy_chain_count = 1
-        if self.admission.get_schedule(model).is_remote and not prefix:
-            keys = [(request.manifest.manifest_id, index) for index in range(model.layout.block_count)]
-            healthy_chain_count = min(map(self._router.count_preferred_members, keys)) or 1
-        self.admission.admit_request(request, model, prefix.token_count if prefix else 0, healthy_chain_count)
+        plan_route = functools.partial(self.chains.plan_route, prefix=prefix)
+        self.admission.admit_request(
+            request, model, prefix.token_count if prefix else 0, plan_route, get_monotonic_s() - started_at_s
+        )
 
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request, capacity = generation.request, contextlib.AsyncExitStack()
+        started_at_s = get_monotonic_s()
         self.unrecorded_count += 1
         try:
             reservation = await self.writer.reserve(
@@ -173,7 +169,7 @@ class Engine:
                 if request.is_fully_verified or request.selector:
                     slots = self._full_verifications if request.is_fully_verified else self._selections
                     capacity.enter_context(slots.hold_slot(request.account_id))
-                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
+                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request, started_at_s))
                 capacity.callback(self.admission.release_request, request)
                 self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))
                 return await generation.run(billing, capacity.aclose)

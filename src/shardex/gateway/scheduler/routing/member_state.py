@@ -1,6 +1,7 @@
 """What a scheduler knows of one member."""
 
 import collections
+import dataclasses
 import sys
 import time
 
@@ -20,6 +21,19 @@ DELAY_MEMORY_S = 120.0
 MAX_BACKOFF_S = 64.0
 
 
+@dataclasses.dataclass(slots=True)
+class MemberLoad:
+    """What its scheduler has reserved on a member; see `admission/route_load.py`."""
+
+    job_count: int = 0
+    prompt_count: int = 0
+    step_s: float = 0.0  # Of one decode step of every job.
+    prompt_share: float = 0.0
+    memory_bytes: int = 0
+    cost_factor: float = 1.0  # Its reported times, divided by those of its model's typical member.
+    manifest_ids: set[str] = dataclasses.field(default_factory=set)  # Of the jobs that its next report may cover.
+
+
 class MemberState:
     """What this gateway knows of one member. It outlives the member's connections."""
 
@@ -37,7 +51,7 @@ class MemberState:
         self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
         self.partition_id = ""  # Empty unless this scheduler owns the member.
         self.linked_ids: frozenset[str] = frozenset()
-        self.context_token_count = 0  # In the prompts of this gateway's running jobs.
+        self.load = MemberLoad()
         self.failures = FailureHistory()
         self.lag = LagWindow()
         self.stake = StakeWindow()
@@ -50,7 +64,6 @@ class MemberState:
         self.backoff_until_s = 0.0
         self.backed_off_at_s = 0.0  # The latest cause, which may not have extended the backoff.
         self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
-        self.waiting_prompts: dict[bytes, int] = {}  # The token counts of attempts without a token, by ticket ID.
         self._backoff_s = 0.0
         self._delay_job_count = 0
         self._delayed_at_s = 0.0
@@ -59,6 +72,9 @@ class MemberState:
     def is_witnessed(self) -> bool:
         """Whether the gateway must relay, hash and keep the member's edges."""
         return self.is_disputed or self.witnessed_job_count > 0 or time.time() < self.witnessed_until_s
+
+    def is_healthy(self, now_s: float) -> bool:
+        return not self.is_unresponsive and now_s >= self.backoff_until_s
 
     def send(self, message: Message) -> None:
         if self.connection:

@@ -3,35 +3,30 @@
 - A model's holders are arranged into chains, whose links are opened ahead of requests.
 - Jobs fill one chain before the next, so that they share frames. The chain that is filled first rotates.
 - A job leaves its chain only at a block whose member cannot take it, and a failover keeps its healthy members.
-- For a large block, a faster member gains more than a larger batch, so each member is drawn by its speed.
+- Where computation outweighs a hop, a faster member gains more than a larger batch, so each is drawn by its speed.
 """
 
 import collections
 import functools
 import itertools
+import operator
 import random
-import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from shardex.chain.layout import BlockKey, ChainLayout, JobSize
-from shardex.clock import compute_phase, get_monotonic_s
+from shardex.chain.layout import BlockKey, JobSize
+from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError
 from shardex.gateway.scheduler.routing.arrangement import Arrangement
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.links import LinkRequests, is_linked
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_COUNT, draw_candidate_index
+from shardex.gateway.scheduler.routing.speed import CANDIDATE_COUNT, draw_candidate_index
 
 MAINTENANCE_INTERVAL_S = 0.25
-ROTATION_DURATION_S = 6.0  # In this time, each of a model's chains is filled first once.
-# A chain that waits for steps wakes up as often for its last few jobs as for many, so its turn far outlasts a request.
-PACED_ROTATION_DURATION_S = 480.0
-# A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
-MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
-MAX_BATCH_JOB_COUNT = 128
-MAX_BATCH_CONTEXT_TOKEN_COUNT = 80_000  # Or until it attends to this many prompt tokens; see journal/batching.md.
-MAX_BACKLOG_TOKEN_COUNT = 16384  # Or until this many prompt tokens wait for it.
+# A chain wakes up as often for its last few jobs as for many, so its turn lasts this many times their mean age.
+TURN_AGE_FACTOR = 50
+MAX_ROTATION_DURATION_S = 480.0  # In this time, each of a model's chains has a turn.
 
 _MemberFilter = Callable[[MemberState], bool]
 _Chain = list[MemberState | None]  # By block index; None if the block has no healthy holder.
@@ -43,12 +38,26 @@ class Route(NamedTuple):
     linked_by_s: float  # When the links that were requested for it should be open; 0 without any.
 
 
+class RouteRating(NamedTuple):
+    utilization: float  # Above 1 if a job would risk a deadline on the route.
+    fill: float  # 1 or more if jobs should spread to another chain.
+
+
+class RoutedJob(NamedTuple):
+    manifest_id: str
+    sizes: Sequence[JobSize]  # By block index. Members whose limits are lower are skipped.
+    is_compute_bound: bool = False
+    rate_route: Callable[[Sequence[MemberState]], RouteRating] = lambda _: RouteRating(0.0, 0.0)
+
+
 class _ModelChains:
     def __init__(self, links: LinkRequests, generator: random.Random) -> None:
         self.arrangement = Arrangement(links.can_link, generator)
         self.holders: list[list[MemberState]] = []  # By block index, as they were arranged.
         self.healthy_holders: set[MemberState] = set()
         self.chains: list[_Chain] = []
+        self.first_index = 0  # Of the chain that is filled first.
+        self.turn_started_at_s = 0.0
 
 
 class Router:
@@ -78,8 +87,11 @@ class Router:
         self._now_s = get_monotonic_s()
         return sum(map(self._is_preferred, self._directory.loaders[key]))
 
-    def maintain_chains(self, block_counts: dict[str, int]) -> None:
-        """Arrange the chains of these models, by manifest ID, and open their links. Forget those of other models."""
+    def maintain_chains(self, block_counts: Mapping[str, int], mean_ages_s: Mapping[str, float]) -> None:
+        """Arrange and rotate the chains of the models in `block_counts`, open their links, and forget other models.
+
+        Both arguments are by manifest ID. `mean_ages_s` has the mean age of the running requests.
+        """
         self._now_s = get_monotonic_s()
         self._links.remove_ended(self._now_s)
         self._models = {key: model for key, model in self._models.items() if key in block_counts}
@@ -88,88 +100,106 @@ class Router:
             for model in self._models.values():
                 model.holders = []  # Arrange them again, since other pairs may now be able to link.
         for manifest_id, block_count in block_counts.items():
-            for chain in self._update_chains(manifest_id, block_count):
+            model = self._update_chains(manifest_id, block_count)
+            for chain in model.chains:
                 for sender, receiver in itertools.pairwise(chain):
                     if sender and receiver and not is_linked(sender, receiver):
                         self._links.request_link(sender, receiver, self._now_s)
+            max_turn_s = MAX_ROTATION_DURATION_S / (len(model.chains) or 1)
+            turn_s = min(max_turn_s, TURN_AGE_FACTOR * mean_ages_s.get(manifest_id, 0.0))
+            if self._now_s >= model.turn_started_at_s + turn_s:
+                model.first_index, model.turn_started_at_s = model.first_index + 1, self._now_s
 
-    def select_route(
-        self,
-        manifest_id: str,
-        layout: ChainLayout,
-        previous_members: Sequence[MemberState],
-        is_relayed: bool,
-        rotation_duration_s: float | None,
-        has_decode_steps: bool = True,
-        job_sizes: Sequence[JobSize] = (),
-        is_retry: bool = False,
-    ) -> Route:
-        """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
+    def select_members(
+        self, job: RoutedJob, previous_members: Sequence[MemberState] = (), is_retry: bool = False
+    ) -> list[MemberState]:
+        """Return the best route, even if it is late. It keeps the healthy `previous_members`.
 
-        Without `rotation_duration_s`, start at a random chain, as suits a scheduler with nothing to batch.
-        Skip the members whose limits are below their block's entry in `job_sizes`.
         Raise OverloadedError if a block's members are all at their lag bound, and NoRouteError if it has none.
         """
         self._now_s, self._is_retry = get_monotonic_s(), is_retry
-        is_timed = max(layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT
-        chains = self._order_chains(manifest_id, layout.block_count, None if is_timed else rotation_duration_s)
-        job_limit = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
-        sizes: Sequence[JobSize | None] = job_sizes or [None] * layout.block_count
-        get_load = functools.partial(_compute_load, job_limit)
+        chains = self._order_chains(job, is_retry)
+        if previous_members:  # The replacements of the most similar chain have their links open.
+            chains.sort(key=lambda chain: -sum(map(operator.is_, chain, previous_members)))
+            return self._compose_route(job, chains, previous_members)
+        candidates = []
+        for members in self._list_candidates(job, chains):
+            utilization, fill = job.rate_route(members)
+            if utilization < 1 and (fill < 1 or job.is_compute_bound):
+                return members
+            candidates.append((max(1.0, utilization), utilization >= 1, fill, members))
+        return min(candidates, key=lambda each: each[:3])[3] if candidates else self._compose_route(job, chains, ())
 
-        def has_room(member: MemberState | None, size: JobSize | None) -> bool:
-            return bool(member and self._is_preferred(member) and _fits(member, size) and get_load(member) < 1)
-
-        chain = None if is_timed else next((each for each in chains if all(map(has_room, each, sizes))), None)
-        members: list[MemberState] = []
-        for block_index, size in enumerate(sizes):
-            key = (manifest_id, block_index)
-            previous = previous_members[block_index] if previous_members else None
-            is_eligible = functools.partial(_is_eligible, members, size)
-            if previous and previous.chain_block == key and self._is_preferred(previous) and is_eligible(previous):
-                members.append(previous)
-            elif chain and (holder := chain[block_index]) and is_eligible(holder):
-                members.append(holder)
-            else:
-                column = dict.fromkeys(each[block_index] for each in chains)
-                holders = [each for each in column if each and self._is_preferred(each) and is_eligible(each)]
-                if is_timed:
-                    members.append(
-                        _draw_member(key, holders[:CANDIDATE_COUNT] or self._list_fallbacks(key, is_eligible))
-                    )
+    def create_route(self, manifest_id: str, members: list[MemberState], is_relayed: bool, is_timed: bool) -> Route:
+        """Request the missing links. `is_relayed` relays every edge; `is_timed` those of members without a speed."""
+        linked_by_s, now_s = 0.0, get_monotonic_s()
+        needs_relay = [is_relayed or member.relayed_job_count > 0 or member.is_witnessed for member in members]
+        relayed_edges = [True] * (len(members) + 1)
+        for index, (sender, receiver) in enumerate(itertools.pairwise(members), 1):
+            if not (needs_relay[index - 1] or needs_relay[index]):
+                if is_linked(sender, receiver):
+                    relayed_edges[index] = False
                 else:
-                    with_room = (each for each in holders if get_load(each) < 1)
-                    members.append(next(with_room, None) or min(self._list_fallbacks(key, is_eligible), key=get_load))
-        relayed_edges, linked_by_s = self._select_relayed_edges(members, is_relayed)
-        for index, member in enumerate(members if is_timed and has_decode_steps else ()):
+                    linked_by_s = max(linked_by_s, self._links.request_link(sender, receiver, now_s))
+        for index, member in enumerate(members if is_timed else ()):
             if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
         self.inner_edge_counts.update(relayed_edges[1:-1])
         return Route(members, relayed_edges, linked_by_s)
 
-    def _update_chains(self, manifest_id: str, block_count: int) -> list[_Chain]:
+    def _list_candidates(self, job: RoutedJob, chains: list[_Chain]) -> Iterator[list[MemberState]]:
+        if job.is_compute_bound:
+            yield self._compose_route(job, chains, ())
+        for chain in chains:
+            members = [each for each, size in zip(chain, job.sizes, strict=True) if each and self._has_room(each, size)]
+            if len(members) == len(chain):
+                yield members
+
+    def _compose_route(
+        self, job: RoutedJob, chains: list[_Chain], previous_members: Sequence[MemberState]
+    ) -> list[MemberState]:
+        members: list[MemberState] = []
+        for block_index, size in enumerate(job.sizes):
+            key, is_eligible = (job.manifest_id, block_index), functools.partial(_is_eligible, members, size)
+            previous = previous_members[block_index] if previous_members else None
+            if previous and key in previous.usable_blocks and self._is_preferred(previous) and is_eligible(previous):
+                members.append(previous)
+                continue
+            column = dict.fromkeys(chain[block_index] for chain in chains)
+            holders = [each for each in column if each and self._has_room(each, size) and is_eligible(each)]
+            if job.is_compute_bound:
+                members.append(_draw_member(key, holders[:CANDIDATE_COUNT] or self._list_fallbacks(key, is_eligible)))
+            elif holders:
+                members.append(holders[0])
+            else:
+                members.append(min(self._list_fallbacks(key, is_eligible), key=lambda each: each.load.memory_bytes))
+        return members
+
+    def _update_chains(self, manifest_id: str, block_count: int) -> _ModelChains:
         """Return the model's chains, rearranged if a holder has come, gone, failed or recovered."""
         if manifest_id not in self._models:
             self._models[manifest_id] = _ModelChains(self._links, self._generator)
         model = self._models[manifest_id]
         holders = [self._directory.holders[manifest_id, index] for index in range(block_count)]
-        healthy_holders = set(filter(self._is_healthy, itertools.chain(*holders)))
+        healthy_holders = {member for column in holders for member in column if member.is_healthy(self._now_s)}
         if holders != model.holders:
             model.holders = list(map(list, holders))
             model.arrangement.set_holders(holders)
         elif healthy_holders == model.healthy_holders:
-            return model.chains
+            return model
         model.healthy_holders, model.chains = healthy_holders, model.arrangement.list_chains(healthy_holders)
-        return model.chains
+        return model
 
-    def _order_chains(self, manifest_id: str, block_count: int, rotation_duration_s: float | None) -> list[_Chain]:
-        chains = self._update_chains(manifest_id, block_count)
-        if rotation_duration_s is None:
-            fraction = self._generator.random()
-        else:
-            fraction = (time.time() / rotation_duration_s + compute_phase(manifest_id)) % 1  # Models take turns.
-        start_index = int(fraction * len(chains))
-        return chains[start_index:] + chains[:start_index]
+    def _order_chains(self, job: RoutedJob, is_retry: bool) -> list[_Chain]:
+        """Start at a random chain if there is no batch to join, or if the first one may be the cause of a failure."""
+        model = self._update_chains(job.manifest_id, len(job.sizes))
+        if not model.chains:
+            return []
+        if not any(member.load.job_count for member in model.holders[0]):
+            model.first_index = self._generator.randrange(len(model.chains))
+        is_random = is_retry or job.is_compute_bound
+        index = self._generator.randrange(len(model.chains)) if is_random else model.first_index % len(model.chains)
+        return model.chains[index:] + model.chains[:index]
 
     def _list_fallbacks(self, key: BlockKey, is_eligible: _MemberFilter) -> list[MemberState]:
         """Return the block's healthy holders, screeners and standbys or, failing that, its members in backoff."""
@@ -184,45 +214,21 @@ class Router:
         # One that refuses every job has the least load, and would get every retry.
         return [min(available, key=lambda member: member.backed_off_at_s)] if self._is_retry else available
 
-    def _is_healthy(self, member: MemberState) -> bool:
-        return not member.is_unresponsive and self._now_s >= member.backoff_until_s
-
     def _is_available(self, member: MemberState) -> bool:
         return not member.is_unresponsive and member.lag.has_room()
 
     def _is_preferred(self, member: MemberState) -> bool:
-        return self._is_healthy(member) and member.lag.has_room()
+        return member.is_healthy(self._now_s) and member.lag.has_room()
 
-    def _select_relayed_edges(self, members: list[MemberState], is_relayed: bool) -> tuple[list[bool], float]:
-        """Request the missing links, and return `relayed_edges` and `linked_by_s` of a `Route`."""
-        linked_by_s = 0.0
-        needs_relay = [is_relayed or member.relayed_job_count > 0 or member.is_witnessed for member in members]
-        relayed_edges = [True] * (len(members) + 1)
-        for index, (sender, receiver) in enumerate(itertools.pairwise(members), 1):
-            if not (needs_relay[index - 1] or needs_relay[index]):
-                if is_linked(sender, receiver):
-                    relayed_edges[index] = False
-                else:
-                    linked_by_s = max(linked_by_s, self._links.request_link(sender, receiver, self._now_s))
-        return relayed_edges, linked_by_s
-
-
-def _compute_load(job_limit: int, member: MemberState) -> float:
-    """Return 1 or more if the member should get no further job while another has room."""
-    return max(
-        member.lag.running_count / job_limit,
-        member.context_token_count / MAX_BATCH_CONTEXT_TOKEN_COUNT,
-        sum(member.waiting_prompts.values()) / MAX_BACKLOG_TOKEN_COUNT,
-    )
+    def _has_room(self, member: MemberState, size: JobSize) -> bool:
+        memory_bytes, spool_bytes = member.max_job_size
+        fits = member.load.memory_bytes + size.memory_bytes <= memory_bytes and size.spool_bytes <= spool_bytes
+        return fits and self._is_preferred(member)
 
 
 def _draw_member(key: BlockKey, members: list[MemberState]) -> MemberState:
     return members[draw_candidate_index([(each.step_times[key], each.lag.running_count) for each in members])]
 
 
-def _fits(member: MemberState, job_size: JobSize | None) -> bool:
-    return job_size is None or job_size.is_within(member.max_job_size)
-
-
-def _is_eligible(earlier_members: list[MemberState], job_size: JobSize | None, member: MemberState) -> bool:
-    return member not in earlier_members and _fits(member, job_size)
+def _is_eligible(earlier_members: list[MemberState], job_size: JobSize, member: MemberState) -> bool:
+    return member not in earlier_members and job_size.is_within(member.max_job_size)

@@ -12,9 +12,8 @@ from collections.abc import Sequence
 
 from shardex.clock import get_monotonic_s
 
-MIN_TIMED_PARAMETER_COUNT = 8_000_000  # A smaller block gains more from batching than from a faster member.
 MAX_SAMPLE_AGE_S = 1800.0
-CANDIDATE_COUNT = 4  # Consecutive holders of a ring. More would need more than MAX_LINK_COUNT links.
+CANDIDATE_COUNT = 4  # The holders of consecutive chains. More would need more than MAX_LINK_COUNT links.
 MIN_WEIGHT = 0.05  # Beside 1 for the fastest candidate, so that the slowest still earns.
 _WEIGHT_EXPONENT = 3
 _SAMPLE_COUNT = 16

@@ -23,7 +23,7 @@ from shardex.gateway.scheduler.committed import CommittedAttempt, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge
 from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
-from shardex.gateway.scheduler.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
+from shardex.gateway.scheduler.routing.speed import StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
 from shardex.transport.file_buffer import FileBuffer
@@ -116,9 +116,8 @@ class Attempt:
         # The edges whose every byte passes through the gateway. Only the members hold a cached prefix.
         self._complete_edge_indices = [len(members)] if ticket.cached_token_count else list(self._hashers)[1:]
         self._timers: dict[int, StepTimer] = {}  # By block index.
-        if max(model.layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT:
-            for index in self._hashers.keys() & {index - 1 for index in self._hashers}:
-                self._timers[index] = StepTimer(members[index].step_times[ticket.manifest_id, index])
+        for index in self._hashers.keys() & {index - 1 for index in self._hashers}:
+            self._timers[index] = StepTimer(members[index].step_times[ticket.manifest_id, index])
 
     def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
         """Issue the prompt as one step. The members divide it."""
@@ -136,8 +135,6 @@ class Attempt:
             self.ticket, gateway_id, [each.session_key for each in members]
         )
         cached_payload = array.array("I", token_ids[: self.issued_count]).tobytes()
-        for member in members:
-            member.waiting_prompts[self.ticket.ticket_id] = len(token_ids) - self.issued_count
         self._hashers[0].update(cached_payload)
         self._copies.append_payload(0, cached_payload)
         self._issue_tokens(array.array("I", token_ids[self.issued_count :]).tobytes())
@@ -174,10 +171,6 @@ class Attempt:
     def end(self, error: ShardexError | None) -> None:
         if not self.ended.done():
             self.ended.set_result(error)
-
-    def remove_waiting_prompt(self) -> None:
-        for member in self.members:
-            member.waiting_prompts.pop(self.ticket.ticket_id, None)
 
     def is_matrix_admissible(self, frame: Frame) -> bool:
         """Return whether `frame` is on an inner edge of this model, and the rows of all its steps are in range."""
@@ -330,7 +323,6 @@ class Attempt:
         token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
         row = step.payload
         if not self.committed_count:
-            self.remove_waiting_prompt()
             row = row[get_trace_size_bytes(self.model.manifest.content, token_count) :]
         if step.position != token_count - 1 or len(row) != self.model.layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")

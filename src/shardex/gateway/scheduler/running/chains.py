@@ -1,6 +1,7 @@
 """Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
 
 import collections
+import functools
 import math
 import shutil
 from collections.abc import Callable, Sequence
@@ -8,32 +9,29 @@ from collections.abc import Callable, Sequence
 from shardex.chain.frames import Frame, FrameOutbox, list_steps
 from shardex.chain.hop_times import HopTimes, export_hop_times
 from shardex.chain.layout import JobSize
-from shardex.chain.messages import EndJob, JobFailed
+from shardex.chain.messages import EndJob, FailureCause, JobFailed
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.costs import HOP_OVERHEAD_S
+from shardex.gateway.scheduler.admission.planner import MAX_PACING_SHARE, RefusalCause
+from shardex.gateway.scheduler.admission.route_load import Reservation
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.drafting.speculation import Speculation
 from shardex.gateway.scheduler.routing.directory import Directory
-from shardex.gateway.scheduler.routing.links import MAX_LINK_WAIT_S
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.prefixes import Prefix, RetainedPrefixes
 from shardex.gateway.scheduler.routing.route_queue import RETRY_INTERVAL_S, RouteQueue
-from shardex.gateway.scheduler.routing.router import (
-    PACED_ROTATION_DURATION_S,
-    ROTATION_DURATION_S,
-    Route,
-    Router,
-)
+from shardex.gateway.scheduler.routing.router import Route, RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
-from shardex.gateway.scheduler.running.recomputation_queue import RecomputationQueue
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
+from shardex.gateway.scheduler.running.watchdog import FailoverCause, Watchdog
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
 from shardex.transport.connection import Connection
@@ -43,17 +41,9 @@ NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5  # Longer if its first token would still be on
 ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 IDLE_WINDOW_TIMEOUT_S = 30.0  # An idle gateway's requests wait this long for room in an audit window.
+MAX_FAILOVER_DELAY_S = 4.0  # New prompts may precede the recomputation of a stream that is this far ahead.
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
 _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
-# A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
-# wake-up per step, so there the first members wait for steps. See journal/batching.md.
-MAX_SHORT_OUTPUT_TOKEN_COUNT = 20
-MAX_BATCH_INTERVAL_S = 0.06  # For short outputs, whose first token matters most.
-MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1
-MAX_STREAM_BATCH_INTERVAL_S = 0.12
-MAX_PACED_PARAMETER_COUNT = 8_000_000  # A wake-up is a small part of a larger block's pass.
-_UNPACED_MODEL_COUNT = 3
-_FULLY_PACED_MODEL_COUNT = 10
 
 
 class Chains:
@@ -66,19 +56,18 @@ class Chains:
         admission: AdmissionControl,
     ) -> None:
         self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
-        self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
+        self._jobs: dict[Attempt, Reservation] = {}
         # By manifest ID and whether the attempts are failovers, whose timeout is longer.
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
         self._route_timed_out_at_s: dict[str, float] = {}  # By manifest ID.
         self.failover_count = 0
-        self.hop_times: dict[str, HopTimes] = {}  # The latest report, by member ID.
         self._hop_totals = HopTimes()
         self.trust = node.trust
         self.get_member = directory.get_member
         self.speculation = Speculation(node)
         self.prefixes = RetainedPrefixes(node, directory)
         self.resumption = Resumption(node, router)
-        self.recomputations = RecomputationQueue()
+        self.watchdog = Watchdog(directory, router, admission.planner, self._jobs)
         self._outbox = FrameOutbox()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
@@ -94,6 +83,13 @@ class Chains:
         node.endpoint.on_message(HopTimes, self._handle_hop_times, Role.MEMBER)
         export_hop_times(node.metrics.add, lambda: self._hop_totals)
         node.endpoint.on_message(JobFailed, self._handle_failure, Role.MEMBER)
+
+    def plan_route(self, job: Reservation, prefix: Prefix | None) -> list[MemberState] | None:
+        """Return the members on which admission should reserve a new request's time, or None if it must wait."""
+        try:
+            return self._router.select_members(self._describe_job(job, job.sizes), prefix.members if prefix else ())
+        except UnavailableError:
+            return None
 
     async def start_attempt(
         self,
@@ -112,21 +108,24 @@ class Chains:
         `failure_count` is the number of failed attempts since the last token. `source` is the attempt that committed
         that token, if the new one may reuse its members' KV caches.
         """
-        manifest_id = model.manifest.manifest_id
-        is_failover = bool(previous_members)
-        deadline_s = link_deadline_s = get_monotonic_s()
-        window_deadline_s = deadline_s + IDLE_WINDOW_TIMEOUT_S
-        is_small = max(model.layout.parameter_counts) <= MAX_PACED_PARAMETER_COUNT
-        if is_small and request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
-            link_deadline_s += MAX_LINK_WAIT_S  # A relayed edge would add a hop to every token.
-            if source is None and self._compute_pacing_share(model):
-                previous_members = ()  # They keep no cache, and would have to recompute all of their streams at once.
+        manifest_id, planner = model.manifest.manifest_id, self.admission.planner
+        job, is_failover = self.admission.get_reservation(request), bool(previous_members)
+        started_at_s = deadline_s = get_monotonic_s()
+        window_deadline_s = started_at_s + IDLE_WINDOW_TIMEOUT_S
+        if job.route:
+            previous_members = job.route.members  # Admission has reserved their time.
+        elif failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE:
+            previous_members = ()  # Repeated failures may come from a member that answers pings.
+        elif source is None and planner.is_paced(job.costs):
+            previous_members = ()  # They keep no cache, and would have to recompute all of their streams at once.
         if is_failover:
             deadline_s += FAILOVER_ROUTE_TIMEOUT_S
-        elif deadline_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
-            deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, self.admission.compute_route_slack_s(request))
+        elif started_at_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
+            deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, planner.compute_route_slack_s(job, started_at_s))
         prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
-        job_sizes = model.layout.list_job_sizes(request.max_position_count, prompt_token_count)
+        sizes = (
+            model.layout.list_job_sizes(request.max_position_count, prompt_token_count) if generated_ids else job.sizes
+        )
         can_be_overtaken = False
 
         def start_if_routed() -> Attempt | None:
@@ -134,9 +133,10 @@ class Chains:
             self._node.trust.require(model.manifest)
             can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
             prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
+            planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
             try:
-                route = self._select_route(
-                    model, request, prefix.members if prefix else previous_members, failure_count, job_sizes
+                members = self._router.select_members(
+                    self._describe_job(job, sizes), prefix.members if prefix else previous_members, failure_count > 0
                 )
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):
@@ -151,22 +151,30 @@ class Chains:
                 can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
                 if awaits_window and now_s < window_deadline_s:
                     if not generated_ids:
-                        self.admission.postpone_deadlines(request)
+                        job.admitted_at_s = now_s  # It has waited for a replica, and not for its members.
                 elif now_s >= deadline_s:
+                    planner.refusal_counts[RefusalCause.NO_ROUTE] += not is_failover
                     if not needs_larger_member:
                         self._route_timed_out_at_s[manifest_id] = now_s
                     raise
                 return None
-            if get_monotonic_s() + RETRY_INTERVAL_S < min(link_deadline_s, route.linked_by_s):
-                return None
-            if prefix and prefix.members != route.members:
+            is_relayed = request.is_fully_verified or self._node.config.relay_all_edges
+            remaining_count = request.max_tokens - len(generated_ids)
+            is_timed = job.costs.is_compute_bound and request.max_tokens > 1
+            route = self._router.create_route(manifest_id, members, is_relayed, is_timed)
+            if get_monotonic_s() + RETRY_INTERVAL_S < route.linked_by_s:
+                hop_s = HOP_OVERHEAD_S + max(member.round_trip_s for member in members) / 2
+                if route.linked_by_s < started_at_s + remaining_count * hop_s:  # A relay adds a hop to every token.
+                    return None
+            if prefix and prefix.members != members:
                 prefix = None
-            if not (source and self.resumption.can_resume(source, route.members)):
-                return self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
-            digests = tuple(source.get_committed().edge_digests)
-            prefix = Prefix(source.ticket.ticket_id, source.committed_count, route.members, digests)
+            is_resumed = source is not None and self.resumption.can_resume(source, members)
+            if source and is_resumed:
+                digests = tuple(source.get_committed().edge_digests)
+                prefix = Prefix(source.ticket.ticket_id, source.committed_count, members, digests)
             attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
-            self.resumption.start_resumed(source, attempt)
+            if source and is_resumed:
+                self.resumption.start_resumed(source, attempt)
             return attempt
 
         return await self._route_queues[manifest_id, is_failover].start_in_order(
@@ -176,18 +184,13 @@ class Chains:
     def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
         ticket = attempt.ticket
         if not attempt.committed_count:
-            attempt.remove_waiting_prompt()
             self.prefixes.forget_prefix(ticket.prefix_ticket_id)
         # A later turn would make a resumed job's member answer for the outputs that it inherited.
         elif ticket.is_retained and not ticket.is_resumed and attempt.ended.done() and attempt.ended.result() is None:
             token_ids = request.prompt_token_ids + generated_ids
             self.prefixes.add_prefix(request, ticket, token_ids[: attempt.committed_count])
         del self.attempts[ticket.ticket_id]
-        for member in attempt.members:
-            member.context_token_count -= ticket.prompt_token_count
-        self._attempt_counts[ticket.manifest_id] -= 1
-        if not self._attempt_counts[ticket.manifest_id]:
-            del self._attempt_counts[ticket.manifest_id]
+        self.admission.planner.end_attempt(self._jobs.pop(attempt))
         if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:
             for member in attempt.members:
                 member.send(EndJob(ticket.ticket_id))
@@ -200,11 +203,12 @@ class Chains:
     async def maintain_chains(self) -> None:
         manifest_ids = {manifest_id for (manifest_id, _), holders in self._directory.holders.items() if holders}
         manifests = filter(None, map(self._node.registry.get_manifest, manifest_ids))
-        self._router.maintain_chains({each.manifest_id: len(each.content.blocks) for each in manifests})
+        block_counts = {each.manifest_id: len(each.content.blocks) for each in manifests}
+        self._router.maintain_chains(block_counts, self.admission.planner.compute_mean_ages_s(get_monotonic_s()))
 
     def _can_await_checks(self, model: Model) -> bool:
         """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas."""
-        if not self.admission.is_idle:
+        if not self.admission.planner.is_idle:
             return False
         unresponsive_ids, manifest_id = self.auditor.replica_prober.unresponsive_ids, model.manifest.manifest_id
         return not unresponsive_ids or not any(
@@ -212,26 +216,9 @@ class Chains:
             for index in range(model.layout.block_count)
         )
 
-    def _select_route(
-        self,
-        model: Model,
-        request: GenerationRequest,
-        previous_members: Sequence[MemberState],
-        failure_count: int,
-        job_sizes: list[JobSize],
-    ) -> Route:
-        # Repeated failures may come from a member that answers pings, so no previous member is then kept.
-        should_reroute = failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE
-        return self._router.select_route(
-            model.manifest.manifest_id,
-            model.layout,
-            () if should_reroute else previous_members,
-            request.is_fully_verified or self._node.config.relay_all_edges,
-            None if should_reroute else self._select_rotation_duration_s(model),
-            has_decode_steps=request.max_tokens > 1,
-            job_sizes=job_sizes,
-            is_retry=failure_count > 0,
-        )
+    def _describe_job(self, job: Reservation, sizes: Sequence[JobSize]) -> RoutedJob:
+        rate_route = functools.partial(self.admission.planner.rate_route, job, now_s=get_monotonic_s())
+        return RoutedJob(job.manifest_id, sizes, job.costs.is_compute_bound, rate_route)
 
     def _start_attempt(
         self,
@@ -247,14 +234,12 @@ class Chains:
         token_ids = request.prompt_token_ids + generated_ids
         for member in route.members:
             member.start_job()
-            member.context_token_count += len(token_ids)
-        manifest_id = model.manifest.manifest_id
-        self._attempt_counts[manifest_id] += 1
+        manifest_id, planner, now_s = model.manifest.manifest_id, self.admission.planner, get_monotonic_s()
         member_job_count = max([member.lag.running_count for member in route.members])
-        reservation, batch_interval_s = (
-            self.admission.get_reservation(request),
-            self._compute_batch_interval_s(model, request),
-        )
+        job = self.admission.get_reservation(request)
+        planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
+        planner.start_attempt(job, route.members, now_s)
+        batch_interval_s = MAX_PACING_SHARE * job.costs.token_interval_s if planner.is_paced(job.costs) else 0.0
         max_rejected_count = 0
         # Drafts spend idle time, which a paced chain does not have, and spool space, which other failovers may need.
         if not (batch_interval_s or generated_ids):
@@ -281,10 +266,8 @@ class Chains:
             cached_token_count=prefix.token_count if prefix else 0,
             prefix_ticket_id=prefix.ticket_id if prefix else b"",
             prefix_digests=prefix.digests if prefix else (),
-            first_token_timeout_s=reservation.schedule.compute_timeout_s(
-                reservation, len(generated_ids), get_monotonic_s()
-            ),
-            max_decode_wait_s=max(batch_interval_s, reservation.schedule.base_latency_s) / model.layout.block_count,
+            first_token_timeout_s=job.timeout_s + min(MAX_FAILOVER_DELAY_S, job.compute_spare_s(now_s)),
+            max_decode_wait_s=max(batch_interval_s, job.network_s + job.costs.idle_step_s) / model.layout.block_count,
         )
         arguments = model, ticket, route.members, self._outbox, handle_token
         if ticket.max_rejected_count:
@@ -293,31 +276,10 @@ class Chains:
             attempt = SelectingAttempt(*arguments, select_token)
         else:
             attempt = Attempt(*arguments)
-        self.attempts[ticket_id] = attempt
+        self.attempts[ticket_id], self._jobs[attempt] = attempt, job
+        attempt.on_ready = self._queue_steps
         attempt.start(self._node.node_id, token_ids, self._spool)
         return attempt
-
-    def _compute_batch_interval_s(self, model: Model, request: GenerationRequest) -> float:
-        if request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
-            max_interval_s = MAX_STREAM_BATCH_INTERVAL_S
-        else:
-            max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if self.admission.is_saturated else MAX_BATCH_INTERVAL_S
-        return max_interval_s * self._compute_pacing_share(model)
-
-    def _compute_pacing_share(self, model: Model) -> float:
-        """Return 0 if the model's chains run each step at once, and up to 1 if they wait as long as they may."""
-        if max(model.layout.parameter_counts) > MAX_PACED_PARAMETER_COUNT:
-            return 0.0
-        model_count = len(self._attempt_counts)
-        if model_count > 1 and not self.admission.is_idle:  # Other schedulers' models use the same machines.
-            model_count = max(model_count, len(self._node.registry.models.rows))
-        excess_count = model_count - _UNPACED_MODEL_COUNT
-        return min(1.0, max(0, excess_count) / (_FULLY_PACED_MODEL_COUNT - _UNPACED_MODEL_COUNT))
-
-    def _select_rotation_duration_s(self, model: Model) -> float | None:
-        if not self.attempts:
-            return None
-        return PACED_ROTATION_DURATION_S if self._compute_pacing_share(model) else ROTATION_DURATION_S
 
     def _handle_frame(self, connection: Connection, frame: Frame) -> bool:
         is_expected, steps = False, list_steps(frame)
@@ -334,18 +296,27 @@ class Chains:
         return is_expected
 
     def _handle_hop_times(self, connection: Connection, times: HopTimes) -> None:
-        self.hop_times[connection.peer_id] = times
         self._hop_totals += times
+        self.admission.planner.record_report(self._directory.get_member(connection.peer_id), times)
+
+    def _queue_steps(self, attempt: Attempt) -> None:
+        row_count = attempt.issued_count - max(attempt.committed_count, attempt.ticket.cached_token_count)
+        self.admission.queue_step(self._jobs[attempt], attempt.send_steps, row_count)
 
     def _handle_failure(self, connection: Connection, failure: JobFailed) -> bool:
         attempt = self.attempts.get(failure.ticket_id)
-        return attempt is not None and attempt.handle_failure(connection.peer_id, failure)
+        is_expected = attempt is not None and attempt.handle_failure(connection.peer_id, failure)
+        cause = FailoverCause.FULL if failure.cause == FailureCause.FULL else FailoverCause.REPORTED
+        self.watchdog.failover_counts[cause] += is_expected
+        return is_expected
 
     def _fail_member_attempts(self, member: MemberState) -> None:
         if member.lag.running_count:
             for attempt in self.attempts.values():
                 if member in attempt.members:
-                    attempt.end(UnavailableError(f"member_id={member.member_id} disconnected or was convicted"))
+                    self.watchdog.fail_attempt(
+                        attempt, FailoverCause.LOST, f"member_id={member.member_id} disconnected or was convicted"
+                    )
         if member.is_convicted:
             for attempt in self.attempts.values():
                 if self.resumption.has_convicted_predecessor(attempt):

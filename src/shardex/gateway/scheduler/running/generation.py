@@ -22,6 +22,7 @@ from shardex.gateway.request import (
     GenerationRequest,
     OutputSink,
 )
+from shardex.gateway.scheduler.admission.route_load import Reservation
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
@@ -47,12 +48,10 @@ FULL_VERIFICATION_TIMEOUT_S = 120.0
 FREE_MISMATCH_COUNT = 4
 MIN_TOKENS_PER_MISMATCH = 16
 # A first token proves that all members have reserved their jobs. Asking them costs one call each, so it is done at once
-# only for a prompt of this many multiplications, and for others once the token is this late.
-MIN_EARLY_RESERVATION_COST = 5e9
+# only for a prompt that takes this long, and for others once the token is this late.
+MIN_EARLY_RESERVATION_S = 0.125
 RESERVATION_DELAY_S = 1.5
 FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
-RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which a stream is ahead of its deadlines.
-MAX_RECOMPUTATION_WAIT_S = 30.0
 FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fence, and a pause costs a failover.
 
 
@@ -82,6 +81,10 @@ class Generation:
         self._record_task: asyncio.Task[None] | None = None
         self._unfunded_task: asyncio.Task[None] | None = None  # The record that the next attempt must wait for.
         self._on_token: Callable[[], None] | None = None  # Schedules a stream's next record.
+
+    @functools.cached_property
+    def _job(self) -> Reservation:
+        return self._chains.admission.get_reservation(self.request)
 
     def abort(self, error: ShardexError) -> None:
         self._policy.abort(error)
@@ -177,12 +180,9 @@ class Generation:
                 self._chains.failover_count += 1
                 if not policy.failure_count:
                     self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
-            try:
-                await self._wait_for_recomputation()
-                if policy.state is RequestState.READY:
-                    await self._run_attempt(billing)
-            finally:
-                self._chains.recomputations.release_slot(self.request.request_id)
+            await self._wait_for_recomputation()
+            if policy.state is RequestState.READY:
+                await self._run_attempt(billing)
             if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
                 await self._wait_for_capacity()
             if self._unfunded_task and policy.state is RequestState.READY:
@@ -191,23 +191,23 @@ class Generation:
             raise policy.error
 
     async def _wait_for_recomputation(self) -> None:
-        """Let a paced stream that must compute all of its positions again wait for others, as long as it is on time."""
-        if not (self.token_ids and self._attempt and self._attempt.ticket.batch_interval_s) or self._policy.source:
+        """Let a stream that must compute all of its positions again wait for others, as long as it is on time."""
+        if not self.token_ids or self._policy.source or self.request.is_fully_verified:
             return
-        reservation = self._chains.admission.get_reservation(self.request)
-        spare_s = reservation.schedule.compute_spare_s(reservation, len(self.token_ids), get_monotonic_s())
-        timeout_s = min(MAX_RECOMPUTATION_WAIT_S, RECOMPUTATION_WAIT_SHARE * spare_s)
         try:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(timeout_s) as self._wait_timeout:
-                    await self._chains.recomputations.acquire_slot(self.request.request_id)
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    await self._chains.admission.wait_for_recomputation(self._job)
         finally:
             self._wait_timeout = None
 
     async def _wait_for_capacity(self) -> None:
         """A started request can no longer be refused, so it waits for the jobs of a full replacement to end."""
         delay_s = FULL_MEMBER_RETRY_INTERVAL_S * (2 ** (self._policy.failure_count - 1) - 1)
-        with self._chains.admission.get_schedule(self._model).suspend_admission(), contextlib.suppress(TimeoutError):
+        with (
+            self._chains.admission.suspend_admission(self.request.manifest.manifest_id),
+            contextlib.suppress(TimeoutError),
+        ):
             async with asyncio.timeout(delay_s) as self._wait_timeout:
                 await asyncio.Event().wait()
 
@@ -235,7 +235,6 @@ class Generation:
             self._select_token if self.request.selector else None,
             lambda: policy.abort_error is not None,
         )
-        self._chains.admission.record_route(self.request, attempt.members)
         reservation_timer = self._schedule_reservation(attempt)
         if policy.abort_error:
             attempt.end(policy.abort_error)
@@ -282,7 +281,8 @@ class Generation:
         return UnavailableError("a member was convicted before its output was sent")
 
     def _schedule_reservation(self, attempt: Attempt) -> asyncio.TimerHandle:
-        is_early = self._chains.admission.get_reservation(self.request).prompt_cost >= MIN_EARLY_RESERVATION_COST
+        prompt = self._job.prompt
+        is_early = prompt is not None and prompt.idle_s >= MIN_EARLY_RESERVATION_S
         delay_s = 0 if is_early else self._reservation_due_at_s - get_monotonic_s()
         return asyncio.get_running_loop().call_later(delay_s, lambda: start_task(self._reserve_jobs(attempt)))
 
@@ -302,7 +302,7 @@ class Generation:
     def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
         self._chains.trust.require(self.request.manifest)
         if not self.request.selector:
-            self._record_latency(attempt, get_monotonic_s() - attempt.issued_at_s)
+            self._chains.admission.record_token(self._job, attempt.issued_at_s)
         self._report_start()
         self.token_ids.append(token_id)
         if self._on_token:
@@ -313,14 +313,9 @@ class Generation:
             self._sink.start_attempt(attempt.ticket)
         return self._sink.add_token(token_id, attempt.edge_digests)
 
-    def _record_latency(self, attempt: Attempt, latency_s: float) -> None:
-        interval_s = attempt.ticket.batch_interval_s
-        self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
-        if attempt.is_first_token:
-            self._chains.recomputations.release_slot(self.request.request_id)
-
     async def _select_token(self, attempt: Attempt, row: bytes, latency_s: float) -> int:
-        self._record_latency(attempt, latency_s)  # Admission must not count the wait for a replica or a mask.
+        # Admission must not count the wait for a replica or a mask.
+        self._chains.admission.record_token(self._job, get_monotonic_s() - latency_s)
         selector = self.request.selector
         assert selector
         layout = BlockLayout(self.request.manifest.content, self._model.layout.block_count - 1)

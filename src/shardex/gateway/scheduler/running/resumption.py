@@ -16,7 +16,7 @@ from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import FetchPrefix, PreparePrefix
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.router import Router
+from shardex.gateway.scheduler.routing.router import RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
@@ -88,9 +88,8 @@ class Resumption:
         layout = attempt.model.layout
         job_sizes = layout.list_job_sizes(ticket.max_token_count, count + 1)
         try:
-            members, *_ = self._router.select_route(
-                ticket.manifest_id, layout, attempt.members, False, None, job_sizes=job_sizes
-            )
+            members = self._router.select_members(RoutedJob(ticket.manifest_id, job_sizes), attempt.members)
+            self._router.create_route(ticket.manifest_id, members, False, False)  # Its links open meanwhile.
             if not self.can_resume(attempt, members):
                 return
             with contextlib.ExitStack() as stack:

@@ -1,16 +1,30 @@
-"""Finds the member that stalls an attempt. A timeout reroutes the request; it never convicts."""
+"""The one detector of failed and slow members. Its verdicts reroute requests; they never convict.
+
+A late step makes it ping the members of the route. A ping passes through no other member, so none can implicate a
+neighbour, and every timeout grows with the delay that all members share, so an overload condemns nobody.
+
+| Finding | New requests | A running attempt moves |
+|---|---|---|
+| Silent: a ping is unanswered | Avoid the member | Once waiting longer would cost more than moving, or its deadline |
+| Slow: it answers much later than its route | Avoid it for AVOIDANCE_DURATION_S | If it would be late, and gains |
+| Stalled: it answers, but a step does not advance | Avoid it, or relay its edges | At once |
+"""
 
 import asyncio
+import collections
 import dataclasses
+import enum
+import math
+import statistics
 import weakref
-from collections.abc import Collection
+from collections.abc import Mapping
 from typing import NoReturn
 
-from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.chain.messages import JobProgress, Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.planner import Planner
+from shardex.gateway.scheduler.admission.route_load import Reservation
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import Router
@@ -22,13 +36,22 @@ SWEEP_INTERVAL_S = 0.05
 # A route is pinged once a step has taken this long, plus 1.5 times the mean, so that pings do not add to a queue.
 MIN_PING_AFTER_S = 0.15
 MIN_PING_TIMEOUT_S = 0.25
-# A member yields to its volunteer's programs, which stretch one pass to most of a second. New requests avoid it after
-# the ping timeout, but an attempt waits this much longer. The queues of a paced chain under load use that time.
-UNPACED_SILENCE_MARGIN_S = 0.75
+# A member yields to its volunteer's programs, which stretch one pass to most of a second. So an attempt waits this much
+# longer than the ping timeout, and longer still on a paced route, whose recomputations delay other requests.
+SILENCE_MARGIN_S = 0.75
+PACED_SILENCE_MARGIN_S = 2.5
+SILENCE_SLACK_SHARE = 0.6  # Of the time that a move would leave until the next token's deadline.
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
-MAX_SLACK_S = 3.0
+MAX_DELAY_SHARE = 1 / 6  # Of the token interval, by which a member's answers may be later than its route's.
+SHARED_DELAY_FACTOR = 6  # This multiple of the route's delay is added, because waits for a busy core vary widely.
+MIN_MOVE_INTERVAL_S = 0.25  # Between two streams' moves, so that the recomputation budget shows the first.
+AVOIDANCE_DURATION_S = 30.0
+MIN_SLACK_S = 3.0  # A stream that is further ahead of its deadlines waits for a slow member to recover.
+LATE_MOVE_FACTOR = 1.75  # A stream that a move cannot keep on time moves only if its steps take this many intervals.
+_DELAY_SAMPLE_COUNT = 5
+_DELAY_MEMORY_S = 5.0
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
@@ -52,20 +75,33 @@ class _Progress:
     is_diagnosed: bool = False
 
 
+class FailoverCause(enum.Enum):
+    LOST = "lost"  # A member disconnected, or was suspended or convicted.
+    REPORTED = "reported"  # A member failed its job, as after a neighbour's loss.
+    FULL = "full"
+    SILENT = "silent"
+    SLOW = "slow"
+    STALLED = "stalled"
+
+
 class Watchdog:
     def __init__(
-        self, directory: Directory, router: Router, admission: AdmissionControl, attempts: Collection[Attempt]
+        self, directory: Directory, router: Router, planner: Planner, jobs: Mapping[Attempt, Reservation]
     ) -> None:
+        self.failover_counts = collections.Counter[FailoverCause]()
         self._directory = directory
         self._router = router
-        self._admission = admission
+        self._planner = planner
+        self._jobs = jobs
         self._ping_after_s = MIN_PING_AFTER_S
-        self._attempts = attempts
+        self._delays_s: dict[MemberState, list[float]] = {}  # Of its latest answers, beyond the network's round trip.
+        self._slow_members: dict[MemberState, tuple[float, float]] = {}  # Until when, and its excess delay.
         self._pinged_at_s: dict[MemberState, float] = {}  # Until the answer.
         self._answered_at_s: dict[MemberState, float] = {}
         self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
+        self._moved_at_s = -math.inf
         self._diagnosed_attempts: set[Attempt] = set()
         self._progress = weakref.WeakKeyDictionary[Attempt, _Progress]()
 
@@ -78,51 +114,111 @@ class Watchdog:
                 # This process was paused, so a missing answer says nothing about a member.
                 self._resumed_at_s = now_s
             elif now_s - self._resumed_at_s > MIN_PING_TIMEOUT_S:
-                self._ping_after_s = MIN_PING_AFTER_S + min(1.5 * self._admission.mean_latency_s, 1.0)
+                self._ping_after_s = MIN_PING_AFTER_S + min(1.5 * self._planner.mean_latency_s, 1.0)
                 self._expire_pings(now_s)
-                for attempt in self._attempts:
-                    self._inspect_attempt(attempt, now_s)
+                late_before_s = now_s - self._ping_after_s
+                for attempt, job in self._jobs.items():
+                    if attempt.issued_at_s <= late_before_s and not attempt.ended.done():
+                        self._inspect_attempt(attempt, job, now_s)
+                self._find_slow_members(now_s)
+                if (
+                    self._slow_members
+                    and now_s >= self._moved_at_s + MIN_MOVE_INTERVAL_S
+                    and self._planner.can_afford_move()
+                ):
+                    self._move_urgent_stream(now_s)
 
-    def _inspect_attempt(self, attempt: Attempt, now_s: float) -> None:
-        waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
-        if waited_s < self._ping_after_s or attempt.ended.done():
-            return
-        can_wait = waited_s < _compute_slack_s(attempt)
-        has_margin = not attempt.ticket.batch_interval_s or self._admission.is_idle
-        for block_index, member in enumerate(attempt.members):
-            key = (attempt.ticket.manifest_id, block_index)
-            is_lost = member.is_unresponsive and (
-                not has_margin or self._is_silent(member, now_s - UNPACED_SILENCE_MARGIN_S)
+    def fail_attempt(self, attempt: Attempt, cause: FailoverCause, reason: str) -> None:
+        self.failover_counts[cause] += not attempt.ended.done()
+        attempt.end(UnavailableError(reason))
+
+    def _find_slow_members(self, now_s: float) -> None:
+        self._slow_members = {member: entry for member, entry in self._slow_members.items() if now_s < entry[0]}
+        for route in self._planner.routes.values():
+            if not (route.is_slow and route.streams):
+                continue
+            for member in route.members:
+                self._ping_member(member, now_s)
+            samples = [self._delays_s.get(member, ()) for member in route.members]
+            if min(map(len, samples)) < _DELAY_SAMPLE_COUNT:
+                continue
+            # A member counts by its second fastest answer, since passes and page faults delay single ones.
+            delays_s = [sorted(each)[1] for each in samples]
+            median_s = statistics.median_low(map(statistics.median_high, samples))
+            for member, delay_s in zip(route.members, delays_s, strict=True):
+                if delay_s - median_s > MAX_DELAY_SHARE * route.costs.token_interval_s + SHARED_DELAY_FACTOR * median_s:
+                    self._slow_members[member] = now_s + AVOIDANCE_DURATION_S, delay_s - median_s
+                    member.backoff_until_s = max(member.backoff_until_s, now_s + AVOIDANCE_DURATION_S)
+
+    def _move_urgent_stream(self, now_s: float) -> None:
+        moves = []
+        for attempt, job in self._jobs.items():
+            route, slack_s = job.route, job.get_deadline_s() - now_s
+            if route is None or not route.is_slow or slack_s >= MIN_SLACK_S:
+                continue
+            remaining_count = job.max_tokens - job.token_count
+            if job.prompt or remaining_count * (route.latency_s - job.costs.token_interval_s) <= max(0.0, slack_s):
+                continue
+            if slack_s < _predict_move_s(job) and route.latency_s < LATE_MOVE_FACTOR * job.costs.token_interval_s:
+                continue
+            for block_index, member in enumerate(attempt.members):
+                if member in self._slow_members and not attempt.ended.done():
+                    is_earlier = remaining_count * self._slow_members[member][1] > _predict_move_s(job)
+                    if is_earlier and self._router.count_preferred_members((job.manifest_id, block_index)):
+                        moves.append((slack_s, attempt, member))
+        if moves:
+            self._moved_at_s = now_s
+            _, attempt, member = min(moves, key=lambda move: move[0])
+            self.fail_attempt(
+                attempt, FailoverCause.SLOW, f"member_id={member.member_id} is too slow for the deadlines"
             )
-            if is_lost and not can_wait and self._router.has_alternative(key, attempt.members):
-                attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))
-                return
+
+    def _inspect_attempt(self, attempt: Attempt, job: Reservation, now_s: float) -> None:
+        waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
+        if waited_s < self._ping_after_s:
+            return
+        awaits_silent_member = False
+        for block_index, member in enumerate(attempt.members):
+            if member.is_unresponsive and self._router.has_alternative((job.manifest_id, block_index), attempt.members):
+                if self._should_leave(job, member, now_s):
+                    self.fail_attempt(attempt, FailoverCause.SILENT, f"member_id={member.member_id} does not answer")
+                    return
+                awaits_silent_member = True
             self._ping_member(member, now_s)
-        if can_wait and any(member.is_unresponsive for member in attempt.members):
+        if awaits_silent_member:
             return  # A diagnosis would relay the edges of its healthy neighbours.
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
             progress = self._progress.get(attempt)
             if progress is None or progress.issued_at_s != attempt.issued_at_s:
                 issued_at_s = attempt.issued_at_s
                 progress = self._progress[attempt] = _Progress(issued_at_s, issued_at_s, issued_at_s)
-            timeout_s = self._compute_step_timeout_s(attempt, progress.is_diagnosed)
+            timeout_s = self._compute_step_timeout_s(attempt, job, progress.is_diagnosed)
             if min(waited_s, now_s - progress.active_at_s) > timeout_s:
                 self._diagnosed_attempts.add(attempt)
-                start_task(self._diagnose_attempt(attempt, progress))
+                start_task(self._diagnose_attempt(attempt, job, progress))
 
-    def _compute_step_timeout_s(self, attempt: Attempt, is_stall: bool) -> float:
+    def _should_leave(self, job: Reservation, silent_member: MemberState, now_s: float) -> bool:
+        """Only a job that a move would keep on time leaves before the margin. In an overload, none would be."""
+        slack_s = job.get_deadline_s() - _predict_move_s(job) - now_s
+        silent_s = now_s - self._pinged_at_s.get(silent_member, now_s)
+        if slack_s > 0 and silent_s > SILENCE_SLACK_SHARE * (silent_s + slack_s) and not self._planner.is_overloaded:
+            return True
+        is_paced = job.token_count and slack_s > 0 and self._planner.is_paced(job.costs)
+        return self._is_silent(silent_member, now_s - (PACED_SILENCE_MARGIN_S if is_paced else SILENCE_MARGIN_S))
+
+    def _compute_step_timeout_s(self, attempt: Attempt, job: Reservation, is_stall: bool) -> float:
         """Return the time after which a step is slow or, if `is_stall`, stalled."""
-        layout, schedule = attempt.model.layout, self._admission.get_schedule(attempt.model)
+        layout, costs = attempt.model.layout, job.costs
         token_count = min(attempt.issued_count - attempt.committed_count, layout.prefill_step_token_count)
-        position, row_count = attempt.issued_count - token_count, max(token_count, ROWS_PER_MEMORY_READ)
-        cost = sum(layout.compute_step_cost(index, position, row_count) for index in range(layout.block_count))
-        compute_s = cost / schedule.cost_per_s / layout.block_count  # At one member.
+        step = costs.compute_prompt_cost(attempt.issued_count, attempt.issued_count - token_count)
+        compute_s = costs.pass_s + max(step.hop_s, job.step_s)  # At one member.
         transfer_s = token_count * sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
         # Slow pings show congestion or a distant network, for which no single member is to blame.
         shared_s = 8 * self._mean_round_trip_s + transfer_s + layout.block_count * compute_s
+        frame_s = job.route.compute_frame_s() if job.route else 0.0
         if is_stall:
-            return MIN_STEP_TIMEOUT_S + shared_s + STALLED_FACTOR * compute_s + SLOW_FACTOR * schedule.mean_latency_s
-        return SLOW_STEP_S + shared_s + SLOW_FACTOR * compute_s
+            return MIN_STEP_TIMEOUT_S + shared_s + STALLED_FACTOR * compute_s + SLOW_FACTOR * frame_s
+        return SLOW_STEP_S + shared_s + SLOW_FACTOR * compute_s + frame_s + (job.predicted_s if job.prompt else 0.0)
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
         is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
@@ -138,8 +234,12 @@ class Watchdog:
             if connection:
                 connection.close(str(error))
         else:
-            self._answered_at_s[member] = now_s = get_monotonic_s()
-            self._record_round_trip(now_s - self._pinged_at_s[member])
+            now_s, pinged_at_s = get_monotonic_s(), self._pinged_at_s[member]
+            is_recent = pinged_at_s < self._answered_at_s.get(member, -math.inf) + _DELAY_MEMORY_S
+            delay_s = max(0.0, now_s - pinged_at_s - member.round_trip_s)  # A member can overstate `round_trip_s`.
+            delays_s = self._delays_s[member][1 - _DELAY_SAMPLE_COUNT :] if is_recent else []
+            self._delays_s[member], self._answered_at_s[member] = [*delays_s, delay_s], now_s
+            self._record_round_trip(now_s - pinged_at_s)
             member.is_unresponsive = False
         finally:
             del self._pinged_at_s[member]
@@ -172,7 +272,7 @@ class Watchdog:
             for member in self._directory.members.values():
                 self._ping_member(member, now_s)
 
-    async def _diagnose_attempt(self, attempt: Attempt, progress: _Progress) -> None:
+    async def _diagnose_attempt(self, attempt: Attempt, job: Reservation, progress: _Progress) -> None:
         """Avoid the first member that is behind, and fail the attempt if that member has stalled."""
         issued_count = attempt.issued_count
         request = QueryProgress(attempt.ticket.ticket_id, attempt.branch)
@@ -199,11 +299,12 @@ class Watchdog:
             progress.position_count, progress.advanced_at_s, progress.active_at_s = position_count, now_s, now_s
         elif was_diagnosed:
             # The member's word is not proof, so it earns only a bounded wait.
-            timeout_s = self._compute_step_timeout_s(attempt, True)
+            timeout_s = self._compute_step_timeout_s(attempt, job, True)
             timeout_s += MAX_QUEUEING_FACTOR * attempt.ticket.first_token_timeout_s
             is_active = reports[block_index].activity_count > progress.activity_count
             if not is_active or not is_prefill or now_s > progress.advanced_at_s + timeout_s:
                 attempt.avoid_suspects(block_index)
+                self.failover_counts[FailoverCause.STALLED] += 1
                 attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")
                 return
             progress.active_at_s = now_s
@@ -212,14 +313,10 @@ class Watchdog:
         progress.activity_count = reports[block_index].activity_count
 
 
-def _compute_slack_s(attempt: Attempt) -> float:
-    """A paced stream is ahead of its deadlines, so it outwaits a short pause instead of computing its prompt again.
-
-    Older streams wait longer, so the prompts of a lost member's streams are not all computed at once.
-    """
-    ticket = attempt.ticket
-    age_s = (attempt.committed_count - ticket.prompt_token_count) * ticket.batch_interval_s
-    return min(MAX_SLACK_S, age_s / 2, SLOW_STEP_S + age_s / 8)
+def _predict_move_s(job: Reservation) -> float:
+    """Return the time of the job's next token on another route that is as loaded as its own."""
+    prompt = job.costs.compute_prompt_cost(job.prompt_token_count + job.token_count)
+    return job.route.predict_prompt_s(prompt.idle_s) if job.route else prompt.idle_s
 
 
 def _find_lagging_block(attempt: Attempt, reports: list[JobProgress]) -> int:
