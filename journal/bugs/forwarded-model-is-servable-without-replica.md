@@ -1,5 +1,8 @@
 # A forwarded model was listed as servable while no replica answered
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_remote_model_needs_a_replica`.
+
 **Found by** a model-run test of the API's clients. With two cells and the only replica down, the audit windows filled. A model's own gateway
 then reported `is_servable: false`, and the other cell's gateway `true`, although every request failed.
 

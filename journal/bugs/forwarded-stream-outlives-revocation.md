@@ -1,5 +1,8 @@
 # A forwarding gateway relayed a revoked model's tokens
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_front_end_writes_no_token_of_a_model_that_only_it_distrusts`.
+
 **Found by** a model-run test of recent fixes. A client paused a forwarded stream, and read on 40 s after the model's revocation. It received, and paid for, more tokens.
 
 **Cause.** [The earlier fix](slow-stream-outlives-revocation.md) dropped only the serving gateway's queue. The forwarding gateway

@@ -1,5 +1,8 @@
 # A stream paid for tokens that never reached its client
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_client_that_disconnects_does_not_pay_for_queued_tokens`.
+
 **Found by** reading, when charging by sent tokens was introduced; see `sent-tokens.md`.
 
 **Cause.** There were two. A forwarding gateway counted as the client, although it and its sockets buffer whole answers. And the events of a tool

@@ -1,5 +1,8 @@
 # A forwarding gateway dropped an answer that was already charged
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_answer_of_an_untrusted_model_is_neither_sent_nor_charged`.
+
 **Found by** a model-run test of recent fixes. A gateway had no connection for delivery reports, and then lost its trust lease. The client
 got 503, and paid 1,608 credit.
 

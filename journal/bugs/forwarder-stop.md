@@ -1,5 +1,8 @@
 # A stopping gateway cut off the requests that it forwarded
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_stopping_front_end_ends_its_requests_with_an_error`.
+
 **Found by** a model-run test of clients' histories: a truncated stream, and a request with no status line.
 
 **Cause.** The end of the drain aborted only the engine's requests. The server then closed the others' connections.

@@ -1,5 +1,8 @@
 # Each new forwarded stream was unpaid while reports were lost
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_new_stream_writes_no_token_while_the_scheduler_hears_nothing`.
+
 **Found by** a model-run test of clients' histories. With only the reports' connection cut off, 22 of 22 new streams delivered their tokens,
 and nobody was paid.
 

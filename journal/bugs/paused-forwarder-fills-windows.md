@@ -1,5 +1,8 @@
 # A paused forwarding gateway closed a model in the serving cell
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_checks_do_not_wait_for_a_silent_front_end`.
+
 **Found by** a model-run test of peers' faults. While another cell's gateway was paused, direct requests stalled or got 429 for about 20 s.
 
 **Cause.** A non-streamed answer's checks started once its delivery was known, so that a reversed job would get no paid screen. Without a report, that takes 20 s. But a

@@ -1,5 +1,8 @@
 # A rolling restart refused forwarded requests
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_request_waits_for_a_restarted_gateway_while_the_other_drains`.
+
 **Found by** a model-run test of recent fixes: 17 of 2,472 non-streamed requests got 503 while the cell's other gateway served. An
 intermittent failure in `tests/api/test_billing.py` had a related cause.
 

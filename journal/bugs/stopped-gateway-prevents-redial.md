@@ -1,5 +1,8 @@
 # A stopped gateway prevented the redial of the running one
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_request_is_repeated_after_a_lost_connection`.
+
 **Found by** a model-run test of recent fixes. With a cell's other gateway stopped, 0.3 s of lost SYN packets gave 33 of 36 forwarded
 requests a 503.
 

@@ -1,5 +1,8 @@
 # A stream from an unregistered gateway ended with "the serving gateway is stopping"
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_front_end_that_is_not_registered_yet_is_served`.
+
 **Found by** a model-run review of forwarding. On separate processes, with the forwarding gateway's row removed, a stream of 300 tokens ended after
 its first event. A new gateway is in that state until the other's mirror has its row.
 

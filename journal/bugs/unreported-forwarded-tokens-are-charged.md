@@ -1,5 +1,8 @@
 # A forwarded stream paid for tokens that its gateway never reported
 
+**Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
+`test_tokens_that_never_arrive_cost_nothing`.
+
 **Found by** a model-run test of clients' histories. After a partition between two gateways, streams paid for 112 and 53 tokens that never
 arrived. With a forwarding gateway that was paused and then killed, a client received 64 tokens and paid for 684.
 
