@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import itertools
 import math
 from unittest import mock
@@ -7,7 +8,7 @@ import pytest
 
 from shardex.chain.layout import JobSize
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.request import GenerationRequest
+from shardex.gateway.request import Continuation, GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT
@@ -258,3 +259,37 @@ async def test_job_that_every_member_can_hold_can_fail_over(model, tmp_path):
     chains, model = create_chains(tmp_path, router), model._replace(manifest=mock.Mock(manifest_id="model"))
     attempt = await start_attempt(chains, model, 1000, [2] * 500, [MemberState("lost")] * 4)
     assert attempt.ticket.prompt_token_count == 501
+
+
+@pytest.mark.parametrize(("age_s", "expected_timeout_s"), [(17, 5), (60, 2)])
+@run_in_virtual_time
+async def test_continued_stream_keeps_only_its_real_lead(model, tmp_path, age_s, expected_timeout_s):
+    chains, token_ids = create_chains(tmp_path, create_mock_router()), [2] * 100
+    options = {
+        "continuation": Continuation("first", token_ids, 100, 100, []),
+        "arrived_at_s": asyncio.get_running_loop().time() - age_s,
+    }
+    request = GenerationRequest("request", "account", model.manifest, [1], 1000, Sampling(), **options)
+    chains.admission.admit_request(request, model)
+    attempt = await chains.start_attempt(model, request, token_ids, (), 0, None)
+    assert attempt.ticket.first_token_timeout_s == pytest.approx(expected_timeout_s)
+
+
+@pytest.mark.parametrize(
+    ("age_s", "is_overloaded", "is_admitted"), [(0.1, True, True), (3, True, False), (3, False, True)]
+)
+@run_in_virtual_time
+async def test_only_an_overloaded_scheduler_refuses_a_request_that_is_already_late(
+    model, age_s, is_overloaded, is_admitted
+):
+    admission = AdmissionControl(Deadlines())
+    with (
+        mock.patch.object(admission.limit, "has_room", return_value=not is_overloaded),
+        contextlib.suppress(OverloadedError),
+    ):
+        admission.require_capacity("other model", "other account")
+    arrived_at_s = asyncio.get_running_loop().time() - age_s
+    request = GenerationRequest("request", "account", model.manifest, [1], 4, Sampling(), arrived_at_s=arrived_at_s)
+    with contextlib.suppress(OverloadedError):
+        admission.admit_request(request, model, 0, lambda _: create_members())
+    assert admission.running_count == is_admitted

@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from msgspec import Struct
 
 from shardex.chain.ticket import Ticket
+from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError
 from shardex.gateway.selector import TokenSelector
 from shardex.ledger.records import RequestRecord
@@ -47,6 +48,7 @@ class GenerationRequest:
     selector: TokenSelector | None = None
     on_started: Callable[[], None] | None = None  # Called once it is funded, and its members have reserved its jobs.
     continuation: Continuation | None = None
+    arrived_at_s: float = field(default_factory=get_monotonic_s)  # At the front end, on this process's clock.
 
     @property
     def first_request_id(self) -> str:

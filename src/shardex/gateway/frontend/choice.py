@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from shardex.clock import get_monotonic_s
 from shardex.gateway.request import Continuation
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
@@ -21,6 +22,7 @@ class Choice:
     is_fully_verified: bool = False
     selector_options: SelectorOptions | None = None
     constraint: Constraint | None = None
+    arrived_at_s: float = dataclasses.field(default_factory=get_monotonic_s)  # Its deadlines count from then.
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
     continuation: Continuation | None = None  # For the next scheduler, once one was lost.
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.

@@ -92,6 +92,7 @@ class _Input:
             self.parameters.verification == "full",
             self.selector_options,
             self.constraint and self.constraint.copy(),
+            get_monotonic_s() if index else self.received_at_s,  # Later choices wait for the first.
         )
 
 

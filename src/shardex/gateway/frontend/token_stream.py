@@ -87,6 +87,7 @@ class TokenStream:
                 choice.selector_options,
                 sizes,
                 choice.continuation,
+                get_monotonic_s() - choice.arrived_at_s,
             )
         )
         try:

@@ -9,7 +9,6 @@ from shardex.accounting.history import History
 from shardex.accounting.service import create_archive_client
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
-from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest, OutputSink, OversizedRequestError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
@@ -148,17 +147,14 @@ class Engine:
     async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
         return await self.closer.close_stream(self._get_model(checkpoint.manifest), checkpoint)
 
-    def _admit_request(self, request: GenerationRequest, started_at_s: float) -> None:
+    def _admit_request(self, request: GenerationRequest) -> None:
         model = self._get_model(request.manifest)
         prefix = self.chains.prefixes.find_prefix(model, request)
         plan_route = functools.partial(self.chains.plan_route, prefix=prefix)
-        self.admission.admit_request(
-            request, model, prefix.token_count if prefix else 0, plan_route, get_monotonic_s() - started_at_s
-        )
+        self.admission.admit_request(request, model, prefix.token_count if prefix else 0, plan_route)
 
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request, capacity = generation.request, contextlib.AsyncExitStack()
-        started_at_s = get_monotonic_s()
         self.unrecorded_count += 1
         try:
             reservation = await self.writer.reserve(
@@ -169,7 +165,7 @@ class Engine:
                 if request.is_fully_verified or request.selector:
                     slots = self._full_verifications if request.is_fully_verified else self._selections
                     capacity.enter_context(slots.hold_slot(request.account_id))
-                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request, started_at_s))
+                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
                 self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))
                 return await generation.run(billing, capacity.aclose)

@@ -60,6 +60,7 @@ class OpenStream(StreamMessage):
     selector: SelectorOptions | None
     sizes: list[tuple[int, int]]  # Prompt lengths and `max_tokens` that must fit. The first choice names those of all.
     continuation: Continuation | None = None
+    age_s: float = 0.0  # Since the request arrived at the front end.
 
 
 class StopStream(StreamMessage):

@@ -41,21 +41,17 @@ class AdmissionControl:
         model: Model,
         cached_token_count: int = 0,
         select_members: Callable[[Reservation], Sequence[MemberState] | None] = lambda _: None,
-        waited_s: float = 0.0,
     ) -> None:
         """Reserve the request's time until `release_request`, or raise OverloadedError."""
         manifest_id, prompt_count, now_s = model.manifest.manifest_id, len(request.prompt_token_ids), get_monotonic_s()
         self.planner.require_room(manifest_id, request.account_id)
         job = self.planner.create_reservation(
-            manifest_id,
-            model.layout,
-            request.account_id,
-            prompt_count,
-            cached_token_count,
-            request.max_tokens,
-            now_s,
-            waited_s,
+            manifest_id, model.layout, request.account_id, prompt_count, cached_token_count, request.max_tokens, now_s
         )
+        if request.continuation:
+            job.continue_stream(len(request.continuation.token_ids), request.arrived_at_s)
+        elif not self.recovery.get_remaining_s():
+            job.waited_s = self.planner.compute_overload_wait_s(now_s - request.arrived_at_s)
         self.planner.admit_request(job, select_members(job), now_s)
         self._reservations[request.request_id] = job
 

@@ -55,7 +55,7 @@ MAX_RECOMPUTATION_WAIT_S = 30.0
 # The event loop's delay precedes admission, so no route measures it. A refusal takes about two iterations.
 MAX_LASTING_LOOP_DELAY_S = 0.045
 MAX_BURST_LOOP_DELAY_S = 0.07
-_ARRIVAL_ITERATION_COUNT = 6  # Of a front end and a scheduler, to accept, read and encode a request.
+_ARRIVAL_ITERATION_COUNT = 6  # Of the gateways' event loops, that a request's age omits or that follow its token.
 _LASTING_HALF_LIFE_S = 2.5
 _BURST_HALF_LIFE_S = 0.3
 _MIN_LOOP_DELAYING_COUNT = 48  # Fewer running requests are not the cause of a delayed event loop.
@@ -150,9 +150,7 @@ class Planner:
         cached_count: int,
         max_tokens: int,
         now_s: float,
-        waited_s: float = 0.0,
     ) -> Reservation:
-        """`waited_s` is the request's time so far. It counts only in an overload, and not after a store's stall."""
         costs = self.get_costs(manifest_id, layout)
         prompt = costs.compute_prompt_cost(prompt_count, cached_count)
         timeout_s = costs.compute_timeout_s(prompt)
@@ -162,9 +160,11 @@ class Planner:
             manifest_id, account_id, costs, now_s, timeout_s, prompt_count, max_tokens, step_slack_s, sizes, prompt, 0.0
         )
         job.step_s = _compute_step_s(job)
-        if self.is_overloaded:
-            job.waited_s = waited_s + _ARRIVAL_ITERATION_COUNT * self._burst_loop_delay_s
         return job
+
+    def compute_overload_wait_s(self, age_s: float) -> float:
+        """Return how much of a new request's timeout has passed. A wait that no overload caused refuses nothing."""
+        return age_s + _ARRIVAL_ITERATION_COUNT * self._burst_loop_delay_s if self.is_overloaded else 0.0
 
     def rate_route(self, job: Reservation, members: Sequence[MemberState], now_s: float) -> RouteRating:
         route = self._get_route(job, members, now_s)

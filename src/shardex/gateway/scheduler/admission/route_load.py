@@ -68,6 +68,13 @@ class Reservation:
     def prompt_share(self) -> float:
         return self.prompt.hop_s / self.timeout_s if self.prompt else 0.0
 
+    def continue_stream(self, token_count: int, arrived_at_s: float) -> None:
+        """Start after another scheduler's `token_count` tokens, with the stream's lead but without its lateness."""
+        self.token_count = token_count
+        self.prompt = self.costs.compute_prompt_cost(self.prompt_token_count + token_count)
+        self.timeout_s = self.costs.compute_timeout_s(self.prompt)
+        self.admitted_at_s = max(arrived_at_s, self.admitted_at_s - token_count * self.costs.token_interval_s)
+
     def leave_route(self) -> None:
         if self.route:
             self.route.remove_job(self)

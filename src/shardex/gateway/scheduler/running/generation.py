@@ -192,7 +192,8 @@ class Generation:
 
     async def _wait_for_recomputation(self) -> None:
         """Let a stream that must compute all of its positions again wait for others, as long as it is on time."""
-        if not self.token_ids or self._policy.source or self.request.is_fully_verified:
+        is_admitted_now = self._attempt is None  # Admission has reserved the prompt of a continuation.
+        if is_admitted_now or not self.token_ids or self._policy.source or self.request.is_fully_verified:
             return
         try:
             with contextlib.suppress(TimeoutError):

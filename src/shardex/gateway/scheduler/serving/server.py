@@ -10,6 +10,7 @@ import functools
 import logging
 from typing import cast
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest, OversizedRequestError
 from shardex.gateway.scheduler.admission.slots import NoSlotError
@@ -199,6 +200,7 @@ class StreamServer(SchedulerStatus):
             selector,
             sink.report_start,
             opening.continuation,
+            get_monotonic_s() - opening.age_s,
         )
         task = asyncio.create_task(self._generate(request, opening.sizes, sink))
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.
