@@ -4,10 +4,18 @@ import asyncio
 import os
 import signal
 
+import pytest
 import torch
 
 from shardex.cluster.api_client import ApiClient, ApiError
-from tests.model.checkpoints import FAMILY_SETTINGS, VOCABULARY_SIZE, create_config, write_checkpoint
+from tests.model.checkpoints import (
+    FAMILY_SETTINGS,
+    VOCABULARY_SIZE,
+    create_config,
+    write_checkpoint,
+    write_fp8_checkpoint,
+    write_mistral3_checkpoint,
+)
 from tests.support import fetch_metric, wait_until
 
 PROMPT_LENGTH = 80
@@ -71,3 +79,18 @@ async def test_mixture_of_experts_reuses_a_prefix_and_resumes_after_a_failure(st
         await wait_until(are_checks_resolved)
     await cluster.registry.refresh()
     assert not (cluster.registry.convictions.rows or cluster.registry.suspensions.rows)
+
+
+@pytest.mark.parametrize("write_model", [write_mistral3_checkpoint, write_fp8_checkpoint])
+async def test_converted_checkpoint_matches_transformers(start_cluster, tmp_path, write_model):
+    oracle, name = write_model(tmp_path / "model"), str(tmp_path / "model")
+    cluster = await start_cluster(models=(name,), standin_count=0, member_count=4, drift=1e-6)
+    generator = torch.Generator().manual_seed(0)
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        for verification in ("sampled", "full"):
+            prompt = torch.randint(VOCABULARY_SIZE, [PROMPT_LENGTH], generator=generator).tolist()
+            body = {"model": name, "prompt": prompt, "max_tokens": 10, "temperature": 0, "verification": verification}
+            response = await client.post_json("/v1/completions", body | {"ignore_eos": True, "return_token_ids": True})
+            token_ids = response["choices"][0]["token_ids"]
+            logits = oracle(torch.tensor([prompt + token_ids[:-1]])).logits[0, PROMPT_LENGTH - 1 :]
+            assert logits.argmax(1).tolist() == token_ids

@@ -1,9 +1,12 @@
 """Random checkpoints of every family, written by transformers. No size is a multiple of the panel width."""
 
+import json
 from pathlib import Path
+from unittest import mock
 
+import safetensors.torch
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM
+from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForImageTextToText
 
 FAMILY_SETTINGS = {
     "mistral": {"sliding_window": 70},
@@ -34,11 +37,49 @@ def write_checkpoint(directory: Path, config, dtype: torch.dtype = torch.float32
     """Save a random model, and return it as transformers loads it in float32."""
     torch.manual_seed(0)
     torch.set_num_threads(1)
-    model = AutoModelForCausalLM.from_config(config)
+    auto_class = AutoModelForImageTextToText if config.model_type == "mistral3" else AutoModelForCausalLM
+    model = auto_class.from_config(config)
     for name, parameter in model.named_parameters():
         if name.endswith("bias"):
             parameter.data.uniform_(-0.5, 0.5)
         elif "norm" in name:
             parameter.data += torch.rand_like(parameter) - 0.5
     model.to(dtype).save_pretrained(directory, max_shard_size="500KB")
-    return AutoModelForCausalLM.from_pretrained(directory, dtype=torch.float32)
+    return auto_class.from_pretrained(directory, dtype=torch.float32)
+
+
+def write_mistral3_checkpoint(directory: Path):
+    """Like Mistral Small 3.1, it stores an output head, although `tie_word_embeddings` is true by default."""
+    text = create_config("mistral", num_hidden_layers=8, head_dim=16, sliding_window=None)
+    vision = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
+    settings = {"tie_word_embeddings": False, "image_token_index": VOCABULARY_SIZE}
+    write_checkpoint(directory, AutoConfig.for_model("mistral3", text_config=text, vision_config=vision, **settings))
+    config = json.loads((directory / "config.json").read_text())
+    del config["tie_word_embeddings"]
+    (directory / "config.json").write_text(json.dumps(config))
+    return AutoModelForImageTextToText.from_pretrained(directory, dtype=torch.float32)
+
+
+def write_fp8_checkpoint(directory: Path):
+    """Save a Qwen3-MoE with the tensors of Qwen3-30B-A3B-FP8, and return it as transformers dequantizes it."""
+    config = create_config("qwen3_moe", hidden_size=96, moe_intermediate_size=64, num_experts=8, num_hidden_layers=8)
+    write_checkpoint(directory, config, torch.bfloat16)
+    tensors = {}
+    for path in directory.glob("model*.safetensors"):
+        tensors |= safetensors.torch.load(path.read_bytes())
+    for path in directory.glob("model*"):
+        path.unlink()
+    for name in [name for name in tensors if name.endswith("_proj.weight")]:
+        row_count, column_count = tensors[name].shape
+        blocks = tensors[name].float().reshape(row_count // 16, 16, column_count // 32, 32)
+        scales = blocks.abs().amax((1, 3), keepdim=True) / 448
+        tensors[name] = (blocks / scales).reshape(row_count, column_count).to(torch.float8_e4m3fn)
+        tensors[f"{name}_scale_inv"] = scales[:, 0, :, 0].contiguous()
+    safetensors.torch.save_file(tensors, directory / "model.safetensors", {"format": "pt"})
+    quantization = {"activation_scheme": "dynamic", "fmt": "e4m3", "quant_method": "fp8", "weight_block_size": [16, 32]}
+    settings = json.loads((directory / "config.json").read_text()) | {"quantization_config": quantization}
+    (directory / "config.json").write_text(json.dumps(settings))
+    # Transformers asks for accelerate, but does not use it to dequantize.
+    with mock.patch("transformers.quantizers.quantizer_finegrained_fp8.is_accelerate_available"):
+        model = AutoModelForCausalLM.from_pretrained(directory, dtype=torch.bfloat16)
+    return torch.nn.Module.float(model)

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.torch
 import torch
 from huggingface_hub import snapshot_download
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
@@ -17,7 +18,13 @@ from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
 from shardex.trust.identity import Identity
-from tests.model.checkpoints import FAMILY_SETTINGS, create_config, write_checkpoint
+from tests.model.checkpoints import (
+    FAMILY_SETTINGS,
+    create_config,
+    write_checkpoint,
+    write_fp8_checkpoint,
+    write_mistral3_checkpoint,
+)
 
 ORIGINAL_LENGTH = {"original_max_position_embeddings": 64}
 CONFIGURATIONS = {
@@ -106,6 +113,21 @@ def test_text_model_is_extracted_from_multimodal_gemma(tmp_path):
     (tmp_path / "config.json").write_bytes(file.read(0, file.size_bytes))
     assert AutoConfig.from_pretrained(tmp_path).model_type == "gemma3_text"
     assert read_config(tmp_path).architecture == packed.manifest.content.architecture
+
+
+@pytest.mark.parametrize("write_model", [write_mistral3_checkpoint, write_fp8_checkpoint])
+def test_published_files_of_a_converted_checkpoint_are_the_same_model(tmp_path, write_model):
+    source, copy = tmp_path / "source", tmp_path / "copy"
+    oracle = write_model(source)
+    assert_logits_match(source, oracle)
+    files, tensors = pack_model(source, "model", Identity.generate()).files, {}
+    for file in (file for path, file in files.items() if path.endswith(".safetensors")):
+        tensors |= safetensors.torch.load(file.read(0, file.size_bytes))
+    copy.mkdir()
+    safetensors.torch.save_file(tensors, copy / "model.safetensors", {"format": "pt"})
+    (copy / "config.json").write_bytes(files["config.json"].read(0, files["config.json"].size_bytes))
+    assert_logits_match(copy, oracle)
+    assert_logits_match(copy, AutoModelForCausalLM.from_pretrained(copy, dtype=torch.float32))
 
 
 @pytest.mark.parametrize("model_type", FAMILY_SETTINGS)

@@ -208,6 +208,17 @@ def test_generation_config_overrides_the_eos_token(directory):
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"quantization_config": {"quant_method": "awq"}}, "AWQ format.*unquantized safetensors"),
         ({"quantization_config": {"quant_method": "gptq"}}, "GPTQ format.*unquantized safetensors"),
+        ({"quantization_config": {"quant_method": "fp8", "weight_block_size": None}}, "weight_block_size.*unquantized"),
+        ({"quantization_config": {"quant_method": "fp8", "activation_scheme": "static"}}, "static.*unquantized"),
+        # The unquantized model would be refused too, so it is not advised.
+        ({"quantization_config": {"quant_method": "mxfp4"}, "model_type": "gpt_oss"}, "'gpt_oss'.*any weight format"),
+        ({"quantization_config": {"quant_method": "awq"}, "hidden_act": "gelu"}, "hidden_act='gelu'"),
+        ({"time_step_limit": [0, float("inf")], "model_type": "nemotron_h"}, "model_type='nemotron_h'"),
+        ({"time_step_limit": [0, float("inf")]}, "Infinity is not a JSON value"),
+        (
+            {"model_type": "mistral3", "text_config": {"model_type": "ministral3"}},
+            "text_config.model_type='ministral3'",
+        ),
         ({"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
         ({"layer_types": ["sliding_attention"] * 4}, "layer_types"),
         (

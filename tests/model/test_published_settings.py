@@ -14,7 +14,7 @@ from shardex.model.standin import write_standin
 from shardex.model.text.tokenizer import ModelTokenizer
 from shardex.model.text.tokenizer_config import get_source_path
 from shardex.trust.identity import Identity
-from tests.model.checkpoints import create_config
+from tests.model.checkpoints import create_config, write_mistral3_checkpoint
 
 FAMILY_VALUES = {
     "use_sliding_window": False,
@@ -150,3 +150,15 @@ def test_named_templates_are_published_and_return_to_their_directory(directory):
     paths = [get_source_path(file.path) for file in pack_directory(directory).manifest.content.metadata_files]
     assert "additional_chat_templates/tool_use.jinja" in paths
     assert all((directory / path).is_file() for path in paths)
+
+
+def test_processor_template_is_published_only_if_the_tokenizer_has_none(directory, tmp_path_factory):
+    source = tmp_path_factory.mktemp("mistral3")
+    write_mistral3_checkpoint(source)
+    (source / "tokenizer.json").write_bytes((directory / "tokenizer.json").read_bytes())
+    update_json(source / "chat_template.json", chat_template="[INST]{{ messages[0].content }}[/INST]")
+    files = {path: file.read(0, file.size_bytes) for path, file in pack_directory(source).files.items()}
+    tokenizer = ModelTokenizer(files)
+    assert tokenizer.decode_tokens(tokenizer.encode_chat([{"role": "user", "content": "a"}])) == "[INST]a[/INST]"
+    update_json(source / "tokenizer_config.json", chat_template="{{ messages[0].content }}")
+    assert "chat_template.jinja" not in pack_directory(source).files

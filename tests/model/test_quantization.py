@@ -48,8 +48,8 @@ def test_published_values_equal_those_of_gguf(directory, quantization, type_name
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e8])
 def test_weight_without_a_finite_scale_is_refused(directory, value):
-    tensor = open_checkpoint(directory).tensors[MATRIX_NAME]
-    np.memmap(tensor.path, np.float32, "r+", tensor.offset, 64)[40] = value
+    extent = open_checkpoint(directory).tensors[MATRIX_NAME].extent
+    np.memmap(extent.path, np.float32, "r+", extent.offset, 64)[40] = value
     with pytest.raises(InvalidInputError, match=MATRIX_NAME):
         pack_quantized(directory, "q4")
 

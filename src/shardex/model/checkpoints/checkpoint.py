@@ -11,20 +11,20 @@ from shardex.errors import InvalidInputError
 from shardex.model.arrays import Array
 from shardex.model.checkpoints import safetensors_format
 from shardex.model.checkpoints.huggingface_config import ModelConfig, describe_missing_files, read_config, read_json
+from shardex.model.checkpoints.packed_file import Extent, Fp8Scales
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
 
 WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
 # Old checkpoints store this buffer; transformers ignores it and derives it from config.json.
 _IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
+_SCALE_SUFFIX = "_scale_inv"  # Follows the name of an FP8 matrix.
 _TEXT_MODEL_PREFIXES = ("language_model.", "model.language_model.", "lm_head.")  # In a multimodal checkpoint.
 
 
 class StoredTensor(NamedTuple):
-    name: str  # In its file, which may differ from its name in a block.
-    path: Path
-    offset: int
-    info: safetensors_format.TensorInfo
+    extent: Extent  # Its `tensor_name` is that in the file, which may differ from the name in a block.
+    shape: tuple[int, ...]
 
 
 class Checkpoint(NamedTuple):
@@ -41,16 +41,19 @@ def open_checkpoint(directory: Path) -> Checkpoint:
     config = read_config(directory)
     tensors: dict[str, StoredTensor] = {}
     for file_name in _list_weight_files(directory):
-        for tensor in _locate_tensors(directory / file_name).values():
-            name = tensor.name
-            if config.text_settings:
+        for tensor in _locate_tensors(directory / file_name, allows_fp8=config.fp8_block_shape is not None):
+            name = tensor.extent.tensor_name
+            if config.is_multimodal:
                 if not name.startswith(_TEXT_MODEL_PREFIXES):
                     continue
                 name = name.removeprefix("language_model.").replace("model.language_model.", "model.")
             # `shardex fetch` exports a tied embedding twice.
             if name in tensors and not (config.architecture.has_tied_embeddings and name == EMBEDDING_NAME):
-                raise InvalidInputError(f"{tensor.path}: tensor {name} is also in {tensors[name].path.name}")
+                other_path = tensors[name].extent.path
+                raise InvalidInputError(f"{tensor.extent.path}: tensor {name} is also in {other_path.name}")
             tensors[name] = tensor
+    if config.fp8_block_shape:
+        _attach_scales(tensors, config.fp8_block_shape)
     if config.architecture.has_tied_embeddings and EMBEDDING_NAME not in tensors and OUTPUT_HEAD_NAME in tensors:
         tensors[EMBEDDING_NAME] = tensors.pop(OUTPUT_HEAD_NAME)
     if OUTPUT_HEAD_NAME in tensors:
@@ -62,11 +65,17 @@ def open_checkpoint(directory: Path) -> Checkpoint:
 
 
 def map_tensors(checkpoint: Checkpoint, names: Iterable[str]) -> dict[str, Array]:
-    """Return memory-mapped tensors, by their names in a block."""
+    """Return tensors by their names in a block: memory-mapped or, if they are stored in FP8, dequantized."""
     tensors = {name: checkpoint.tensors[name] for name in names}
-    paths = {tensor.path for tensor in tensors.values()}
-    files = {path: safetensors_format.read_tensors(np.memmap(path, mode="r").data) for path in paths}
-    return {name: files[tensor.path][tensor.name] for name, tensor in tensors.items()}
+    files = {path: np.memmap(path, mode="r") for path in {tensor.extent.path for tensor in tensors.values()}}
+    arrays: dict[str, Array] = {}
+    for name, (extent, shape) in tensors.items():
+        if extent.scales:
+            extent.read_into(content := memoryview(bytearray(extent.size_bytes)), 0)
+        else:
+            content = files[extent.path].data[extent.offset : extent.offset + extent.size_bytes]
+        arrays[name] = np.frombuffer(content, safetensors_format.VALUE_DTYPES[extent.dtype]).reshape(shape)
+    return arrays
 
 
 def _list_weight_files(directory: Path) -> list[str]:
@@ -89,31 +98,50 @@ def read_index(directory: Path) -> list[str]:
     return file_names
 
 
-def _locate_tensors(path: Path) -> dict[str, StoredTensor]:
+def _locate_tensors(path: Path, allows_fp8: bool) -> list[StoredTensor]:
     try:
         with path.open("rb") as file:
             data_offset = safetensors_format.get_data_offset(file.read(safetensors_format.LENGTH_SIZE_BYTES))
             file.seek(0)
-            header = safetensors_format.parse_header(file.read(data_offset), path.stat().st_size)
+            header = safetensors_format.parse_header(file.read(data_offset), path.stat().st_size, allows_fp8)
     except OSError as error:
         raise InvalidInputError(f"{path}: {error.strerror}") from None
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None
-    return {
-        name: StoredTensor(name, path, data_offset + info.data_offsets[0], info)
+    return [
+        StoredTensor(Extent(path, data_offset + info.data_offsets[0], info.size_bytes, name, info.dtype), info.shape)
         for name, info in header.items()
         if not name.endswith(_IGNORED_TENSOR_SUFFIX)
-    }
+    ]
+
+
+def _attach_scales(tensors: dict[str, StoredTensor], block_shape: tuple[int, int]) -> None:
+    """Replace each FP8 matrix and its scales with one tensor that is read as bfloat16."""
+    for name, (extent, shape) in list(tensors.items()):
+        if extent.dtype != safetensors_format.FP8_DTYPE_NAME:
+            continue
+        if len(shape) != 2 or (scales := tensors.pop(name + _SCALE_SUFFIX, None)) is None:
+            raise InvalidInputError(f"{extent.path}: FP8 tensor {name} must be a matrix with {name}{_SCALE_SUFFIX}")
+        expected_shape = tuple(-(-size // length) for size, length in zip(shape, block_shape, strict=True))
+        if scales.shape != expected_shape or scales.extent.dtype not in safetensors_format.VALUE_DTYPES:
+            raise InvalidInputError(
+                f"{scales.extent.path}: tensor {name}{_SCALE_SUFFIX} has shape={scales.shape} and "
+                f"dtype={scales.extent.dtype}; weight_block_size implies {expected_shape}, in F32, F16 or BF16"
+            )
+        fp8_scales = Fp8Scales(scales.extent, block_shape, shape[1])
+        tensors[name] = StoredTensor(
+            extent._replace(size_bytes=2 * extent.size_bytes, dtype="BF16", scales=fp8_scales), shape
+        )
 
 
 def _check_shapes(directory: Path, config: ModelConfig, tensors: dict[str, StoredTensor]) -> None:
     shapes = get_tensor_shapes(config.architecture, range(config.architecture.layer_count))
-    for name, tensor in tensors.items():
+    for name, (extent, shape) in tensors.items():
         if name not in shapes:
-            raise InvalidInputError(f"{tensor.path}: tensor {name} is not part of the model in config.json")
-        if tensor.info.shape != shapes[name]:
+            raise InvalidInputError(f"{extent.path}: tensor {name} is not part of the model in config.json")
+        if shape != shapes[name]:
             raise InvalidInputError(
-                f"{tensor.path}: tensor {name} has shape={tensor.info.shape}; config.json implies {shapes[name]}"
+                f"{extent.path}: tensor {name} has shape={shape}; config.json implies {shapes[name]}"
             )
     if missing_names := [name for name in shapes if name not in tensors]:
         raise InvalidInputError(f"{directory}: tensor {missing_names[0]} is missing ({len(missing_names)} in total)")

@@ -1,6 +1,9 @@
 """Reading of a Hugging Face config.json. A setting that a block would not compute is refused by name."""
 
+import contextlib
+import json
 import math
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -20,6 +23,7 @@ from shardex.model.families import FAMILIES
 from shardex.model.families.family import Family
 
 ValueT = TypeVar("ValueT")
+_BlockLength = Annotated[int, msgspec.Meta(ge=1, le=1 << 20)]
 
 # The values that each of these settings may have, if it is present and not null.
 _SUPPORTED_VALUES: dict[str, list[object]] = {
@@ -37,6 +41,9 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
 }
 _FAMILY_SETTING_NAMES = {name for family in FAMILIES.values() for name in family.setting_names}
 _UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model, with --quantize q8 or q4 to reduce its size"
+# The `model_type` of each supported multimodal model, and that of its text model.
+_TEXT_MODEL_TYPES = {"gemma3": "gemma3_text", "mistral3": "mistral"}
+_MODEL_TYPES = ", ".join([*FAMILIES, *_TEXT_MODEL_TYPES])
 
 
 class _RopeParameters(msgspec.Struct, forbid_unknown_fields=True):
@@ -61,6 +68,11 @@ class _RopeParameters(msgspec.Struct, forbid_unknown_fields=True):
 
 class _GenerationConfig(msgspec.Struct):
     eos_token_id: int | list[int] | None = None
+
+
+class _Fp8Config(msgspec.Struct):
+    weight_block_size: tuple[_BlockLength, _BlockLength] = (128, 128)
+    activation_scheme: Literal["dynamic"] = "dynamic"
 
 
 class _Config(msgspec.Struct):
@@ -100,7 +112,11 @@ class ModelConfig(msgspec.Struct, frozen=True):
     architecture: Architecture
     eos_token_ids: tuple[int, ...]
     block_count: int | None  # The optional key `shardex_block_count`.
-    text_settings: dict[str, Any] | None  # Of a multimodal model: the config.json of its text model.
+    is_multimodal: bool
+    fp8_block_shape: tuple[int, int] | None  # Of an FP8 checkpoint: the rows and columns that share a scale.
+    published_settings: (
+        dict[str, Any] | None
+    )  # Replaces config.json, if that describes more than the published tensors.
 
 
 def read_config(directory: Path) -> ModelConfig:
@@ -108,13 +124,16 @@ def read_config(directory: Path) -> ModelConfig:
     path = directory / "config.json"
     if not path.exists():
         raise InvalidInputError(f"{directory} has no config.json; {describe_missing_files(directory)}")
-    settings = read_json(path, dict[str, Any])
+    settings, non_finite_literals = _read_settings(path)
     generation_path = directory / "generation_config.json"
     generation = read_json(generation_path, _GenerationConfig) if generation_path.exists() else _GenerationConfig()
     try:
         text_settings = _extract_text_settings(settings)
         settings = text_settings or settings
         family = _find_family(settings)
+        if non_finite_literals:
+            raise InvalidInputError(f"{non_finite_literals[0]} is not a JSON value; remove the setting that has it")
+        published_settings = {name: value for name, value in settings.items() if name != "quantization_config"}
         ignored_names = _FAMILY_SETTING_NAMES.difference(family.setting_names)
         settings = {name: value for name, value in settings.items() if name not in ignored_names}
         _check_settings(settings, family)
@@ -124,51 +143,97 @@ def read_config(directory: Path) -> ModelConfig:
         eos = config.eos_token_id if generation.eos_token_id is None else generation.eos_token_id
         eos_token_ids = (eos,) if isinstance(eos, int) else tuple(eos or ())
         check_eos_token_ids(eos_token_ids, architecture)
+        # Last, because its advice holds only if the unquantized model is supported.
+        fp8_block_shape = _parse_quantization(settings.get("quantization_config"))
     except (msgspec.ValidationError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from None
-    return ModelConfig(architecture, eos_token_ids, config.shardex_block_count, text_settings)
+    return ModelConfig(
+        architecture,
+        eos_token_ids,
+        config.shardex_block_count,
+        is_multimodal=text_settings is not None,
+        fp8_block_shape=fp8_block_shape,
+        published_settings=published_settings if fp8_block_shape else text_settings,
+    )
 
 
 def describe_missing_files(directory: Path) -> str:
     """Return the likely reason why a model's files are missing, and the alternative."""
+    advice = f"if the model_type is one of {_MODEL_TYPES}, {_UNQUANTIZED_ADVICE}"
     if any(directory.glob("*.gguf")):
-        return f"the GGUF format is not supported: {_UNQUANTIZED_ADVICE}"
-    return f"formats such as GGUF and pickle (.bin) are not supported: {_UNQUANTIZED_ADVICE}"
+        return f"the GGUF format is not supported: {advice}"
+    return f"formats such as GGUF and pickle (.bin) are not supported: {advice}"
 
 
 def read_json(path: Path, value_type: type[ValueT]) -> ValueT:
+    with _name_errors(path):
+        return msgspec.json.decode(_read_metadata_file(path), type=value_type)
+
+
+def _read_settings(path: Path) -> tuple[dict[str, Any], list[str]]:
+    """Also return literals such as `Infinity`, which transformers writes, so that the model's type is checked first."""
+    literals: list[str] = []
+    with _name_errors(path):
+        settings = json.loads(_read_metadata_file(path), parse_constant=literals.append)
+        return msgspec.convert(settings, dict[str, Any]), literals
+
+
+def _read_metadata_file(path: Path) -> str:
+    if (size_bytes := path.stat().st_size) > MAX_METADATA_FILE_SIZE_BYTES:
+        raise TooLargeError(f"{path}: size_bytes={size_bytes} exceeds {MAX_METADATA_FILE_SIZE_BYTES}")
+    return read_text_file(path)
+
+
+@contextlib.contextmanager
+def _name_errors(path: Path) -> Iterator[None]:
     try:
-        if (size_bytes := path.stat().st_size) > MAX_METADATA_FILE_SIZE_BYTES:
-            raise TooLargeError(f"{path}: size_bytes={size_bytes} exceeds {MAX_METADATA_FILE_SIZE_BYTES}")
-        return msgspec.json.decode(read_text_file(path), type=value_type)
+        yield
     except OSError as error:
         raise InvalidInputError(f"{path}: {error.strerror}") from None
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise InvalidInputError(f"{path}: {error}") from None
 
 
 def _extract_text_settings(settings: dict[str, Any]) -> dict[str, Any] | None:
-    if settings.get("model_type") != "gemma3":
+    if (text_type := _TEXT_MODEL_TYPES.get(str(settings.get("model_type")))) is None:
         return None
-    inherited_names = ("eos_token_id", "quantization_config", "torch_dtype", "dtype", "shardex_block_count")
+    text_settings = msgspec.convert(settings.get("text_config"), dict[str, Any])
+    inherited_names = ["eos_token_id", "quantization_config", "torch_dtype", "dtype", "shardex_block_count"]
+    if text_type == "mistral":  # Its text model may be of any type, and the outer model holds the output head.
+        inherited_names.append("tie_word_embeddings")
+        if (stated_type := text_settings.get("model_type", text_type)) != text_type:
+            raise InvalidInputError(f"text_config.model_type={stated_type!r:.200} is not supported; expected mistral")
     return {
-        **msgspec.convert(settings.get("text_config"), dict[str, Any]),
+        **text_settings,
         **{name: settings[name] for name in inherited_names if settings.get(name) is not None},
-        "model_type": "gemma3_text",
-        "architectures": ["Gemma3ForCausalLM"],
+        "model_type": text_type,
+        "architectures": [FAMILIES[text_type].class_names[0]],
     }
 
 
 def _find_family(settings: dict[str, Any]) -> Family:
-    if (quantization := settings.get("quantization_config")) is not None:
-        method = quantization.get("quant_method") if isinstance(quantization, dict) else None
-        name = str(method or "quantized")[:50].upper()
-        raise InvalidInputError(f"the {name} format (quantization_config) is not supported: {_UNQUANTIZED_ADVICE}")
     if (family := FAMILIES.get(str(settings.get("model_type")))) is None:
         raise InvalidInputError(
-            f"model_type={settings.get('model_type')!r:.200} is not supported; expected one of {', '.join(FAMILIES)}"
+            f"model_type={settings.get('model_type')!r:.200} is not supported in any weight format; "
+            f"publish a model whose model_type is one of {_MODEL_TYPES}"
         )
     return family
+
+
+def _parse_quantization(quantization: object) -> tuple[int, int] | None:
+    """Return the block shape of an FP8 checkpoint, and refuse any other quantization."""
+    if quantization is None:
+        return None
+    method = quantization.get("quant_method") if isinstance(quantization, dict) else None
+    if method != "fp8":
+        name = str(method or "quantized")[:50].upper()
+        raise InvalidInputError(f"the {name} format (quantization_config) is not supported: {_UNQUANTIZED_ADVICE}")
+    try:
+        return msgspec.convert(quantization, _Fp8Config).weight_block_size
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(
+            f"FP8 needs a weight_block_size and activation_scheme='dynamic' ({error}): {_UNQUANTIZED_ADVICE}"
+        ) from None
 
 
 def _check_settings(settings: dict[str, Any], family: Family) -> None:

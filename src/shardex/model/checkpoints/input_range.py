@@ -12,7 +12,6 @@ from shardex.manifest import limits
 from shardex.manifest.schema import Manifest, NumericContract
 from shardex.model.arrays import Array
 from shardex.model.checkpoints.checkpoint import Checkpoint, StoredTensor, map_tensors
-from shardex.model.checkpoints.packed_file import Extent
 from shardex.model.checkpoints.safetensors_format import VALUE_DTYPES
 from shardex.model.execution.layer import ReferenceRun, apply_layer
 from shardex.model.execution.routing import Router
@@ -98,10 +97,9 @@ def _compute_rms(rows: Array) -> Array:
 
 def _read_rows(tensor: StoredTensor) -> Iterator[Array]:
     """Yield the tensor's rows in tiles, as float64, in which no square underflows."""
-    info, dtype = tensor.info, VALUE_DTYPES[tensor.info.dtype]
-    extent = Extent(tensor.path, tensor.offset, info.size_bytes)
-    tile_size_bytes = max(1, _MAX_TILE_VALUE_COUNT // info.shape[-1]) * info.shape[-1] * dtype.itemsize
-    for offset in range(0, info.size_bytes, tile_size_bytes):
-        content = bytearray(min(tile_size_bytes, info.size_bytes - offset))
+    extent, column_count, dtype = tensor.extent, tensor.shape[-1], VALUE_DTYPES[tensor.extent.dtype]
+    tile_size_bytes = max(1, _MAX_TILE_VALUE_COUNT // column_count) * column_count * dtype.itemsize
+    for offset in range(0, extent.size_bytes, tile_size_bytes):
+        content = bytearray(min(tile_size_bytes, extent.size_bytes - offset))
         extent.read_into(memoryview(content), offset)
-        yield widen_values(np.frombuffer(content, dtype).reshape(-1, info.shape[-1])).astype(np.float64)
+        yield widen_values(np.frombuffer(content, dtype).reshape(-1, column_count)).astype(np.float64)

@@ -6,12 +6,24 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import ml_dtypes
 import numpy as np
 
 from shardex.errors import InvalidInputError
+from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE
 from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, VALUE_DTYPES, are_values_finite
 from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.quantization import quantize_values
+
+_FP8_VALUES = np.arange(256, dtype=np.uint8).view(ml_dtypes.float8_e4m3fn).astype(VALUE_DTYPE)  # By code.
+
+
+class Fp8Scales(NamedTuple):
+    """One factor for each block of an FP8 matrix. The blocks at its edges may be incomplete."""
+
+    extent: "Extent"
+    block_shape: tuple[int, int]
+    column_count: int  # Of the matrix.
 
 
 class Extent(NamedTuple):
@@ -23,6 +35,8 @@ class Extent(NamedTuple):
     tensor_name: str = ""
     dtype: str = ""
     group_dtype: np.dtype[np.void] | None = None  # If set, the tensor is quantized as it is read.
+    # If set, the source holds FP8 codes, which are read as the bfloat16 values that `size_bytes` and `dtype` describe.
+    scales: Fp8Scales | None = None
 
     @property
     def packed_size_bytes(self) -> int:
@@ -47,6 +61,30 @@ class Extent(NamedTuple):
         view[:] = groups.tobytes()[remainder : remainder + len(view)]
 
     def _read_source(self, view: memoryview, offset: int) -> None:
+        if self.scales is None:
+            self._read_file(view, offset)
+        else:
+            self._read_dequantized(self.scales, view, offset)
+
+    @np.errstate(all="ignore")  # Packing refuses a non-finite weight.
+    def _read_dequantized(self, scales: Fp8Scales, view: memoryview, offset: int) -> None:
+        """Like transformers without a GPU, multiply in float32 and round to bfloat16."""
+        (block_height, block_width), column_count = scales.block_shape, scales.column_count
+        row_size_bytes = column_count * BFLOAT16_DTYPE.itemsize
+        first_row, remainder = divmod(offset, row_size_bytes)
+        codes = np.empty((-(-(remainder + len(view)) // row_size_bytes), column_count), np.uint8)
+        self._read_file(codes.reshape(-1).data, first_row * column_count)
+        first_block, stop_block = first_row // block_height, -(-(first_row + len(codes)) // block_height)
+        factors = np.empty(
+            (stop_block - first_block, -(-column_count // block_width)), VALUE_DTYPES[scales.extent.dtype]
+        )
+        scales.extent.read_into(factors.reshape(-1).view(np.uint8).data, first_block * factors.strides[0])
+        column_factors = factors.astype(VALUE_DTYPE)[:, np.arange(column_count) // block_width]
+        values = _FP8_VALUES.take(codes)
+        values *= column_factors[(first_row + np.arange(len(codes))) // block_height - first_block]
+        view[:] = values.astype(BFLOAT16_DTYPE).tobytes()[remainder : remainder + len(view)]
+
+    def _read_file(self, view: memoryview, offset: int) -> None:
         try:
             with self.path.open("rb") as file:  # Buffered: one system call reads less than 2 GiB.
                 file.seek(self.offset + offset)

@@ -49,6 +49,7 @@ logger = logging.getLogger(__name__)
 
 METADATA_FILE_PATTERNS = ("config.json", *TOKENIZER_FILE_PATHS, f"{TEMPLATE_DIRECTORY_NAME}/*.jinja")
 ADAPTER_FILE_NAME = "adapter_config.json"  # Transformers applies the adapter that it describes.
+PROCESSOR_TEMPLATE_FILE_NAME = "chat_template.json"
 DRAFT_FILE_NAME = "draft-model.weights"  # A safetensors file, under a suffix that `fetch` does not export.
 MIN_BLOCK_COUNT = 4
 # Without an explicit block count, a model gets the fewest blocks whose mean size is at most this.
@@ -77,6 +78,10 @@ class _TokenizerFile(msgspec.Struct):
     model: _TokenizerModel
 
 
+class _TemplateFile(msgspec.Struct):
+    chat_template: Any = None
+
+
 class PackedModel(NamedTuple):
     manifest: VerifiedManifest
     files: dict[str, PackedFile]  # By path.
@@ -100,9 +105,11 @@ def pack_model(
         raise InvalidInputError(f"{directory / ADAPTER_FILE_NAME} is not supported; merge the adapter, and remove it")
     check_generation_settings(directory)
     metadata_files = _open_metadata_files(directory)
+    if checkpoint.config.is_multimodal:
+        metadata_files |= _open_processor_template(directory, metadata_files)
     _check_tokenizer(directory, metadata_files)
-    if text_settings := checkpoint.config.text_settings:
-        metadata_files["config.json"] = PackedFile(msgspec.json.encode(text_settings), [])
+    if settings := checkpoint.config.published_settings:
+        metadata_files["config.json"] = PackedFile(msgspec.json.encode(settings), [])
     contract = _select_contract(checkpoint, options)
     layer_ranges = _select_layer_ranges(checkpoint, options, contract)
     files = {
@@ -239,11 +246,28 @@ def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
     return files
 
 
+def _open_processor_template(directory: Path, files: dict[str, PackedFile]) -> dict[str, PackedFile]:
+    """Return the processor's chat template as the tokenizer's, if that has none, as in Mistral Small 3.1."""
+    path, config_path = directory / PROCESSOR_TEMPLATE_FILE_NAME, directory / "tokenizer_config.json"
+    if not path.is_file() or any(name.endswith(".jinja") for name in files):
+        return {}
+    if config_path.is_file() and read_json(config_path, _TemplateFile).chat_template:
+        return {}
+    if not (template := read_json(path, _TemplateFile).chat_template) or not isinstance(template, str):
+        raise InvalidInputError(f"{path}: chat_template must be a non-empty string")
+    return {"chat_template.jinja": PackedFile(template.encode(), [])}
+
+
 def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
     if "tokenizer.json" not in files:
-        logger.warning("%s has no tokenizer.json, so the model will take only token IDs", directory)
+        logger.warning(
+            "%s has no tokenizer.json, so the model will take only token IDs; if it ships a tekken.json, install "
+            "mistral-common and run "
+            "transformers.integrations.mistral.convert_tekken_tokenizer(FILE).save_pretrained(DIR)",
+            directory,
+        )
     unsupported_keys = ["sanitize_control_tokens", "fast_tokenizer_files", "auto_map"]
-    if read_json(directory / "config.json", dict[str, Any]).get("model_type") == "mistral":
+    if read_json(directory / "config.json", dict[str, Any]).get("model_type") in ("mistral", "mistral3"):
         unsupported_keys.append("fix_mistral_regex")  # It replaces the pattern in tokenizer.json.
     for name in files:
         settings = read_json(directory / name, dict[str, msgspec.Raw]) if name.endswith(".json") else {}
@@ -282,12 +306,12 @@ def _create_block_file(checkpoint: Checkpoint, layers: range, contract: NumericC
     entries: dict[str, tuple[str, tuple[int, ...]]] = {}
     extents: dict[str, Extent] = {}
     for name in get_tensor_shapes(checkpoint.config.architecture, layers):
-        tensor = checkpoint.tensors[name]
-        dtype, shape = entries[name] = tensor.info.dtype, tensor.info.shape
+        extent, shape = checkpoint.tensors[name]
+        entries[name] = extent.dtype, shape
         group_dtype = select_group_dtype(contract.quantization, name, shape) if contract.quantization else None
         if group_dtype is not None:
             entries[name] = QUANTIZED_DTYPE_NAME, (shape[0], shape[1] // GROUP_SIZE, group_dtype.itemsize)
-        extents[name] = Extent(tensor.path, tensor.offset, tensor.info.size_bytes, name, dtype, group_dtype)
+        extents[name] = extent._replace(group_dtype=group_dtype)
     # Wider items come first, so that every tensor is aligned to its item size.
     names = sorted(entries, key=lambda name: -ITEM_SIZES_BYTES[entries[name][0]])
     return PackedFile(encode_header({name: entries[name] for name in names}), [extents[name] for name in names])

@@ -18,7 +18,9 @@ LENGTH_SIZE_BYTES = 8
 MAX_HEADER_SIZE_BYTES = 16 << 20
 VALUE_DTYPES: dict[str, np.dtype[np.generic]] = {"F32": VALUE_DTYPE, "F16": np.dtype("<f2"), "BF16": BFLOAT16_DTYPE}
 QUANTIZED_DTYPE_NAME = "U8"  # See `quantization.py`.
-ITEM_SIZES_BYTES = {name: dtype.itemsize for name, dtype in VALUE_DTYPES.items()} | {QUANTIZED_DTYPE_NAME: 1}
+FP8_DTYPE_NAME = "F8_E4M3"  # Only in a publisher's checkpoint, never in a block.
+ITEM_SIZES_BYTES = {name: dtype.itemsize for name, dtype in VALUE_DTYPES.items()}
+ITEM_SIZES_BYTES |= {QUANTIZED_DTYPE_NAME: 1, FP8_DTYPE_NAME: 1}
 _DATA_ALIGNMENT_BYTES = 64
 _INFINITY_BITS = {"F32": 0x7F80_0000, "F16": 0x7C00, "BF16": 0x7F80}
 _METADATA_KEY = "__metadata__"
@@ -45,7 +47,7 @@ def get_data_offset(prefix: Buffer) -> int:
     return LENGTH_SIZE_BYTES + header_size_bytes
 
 
-def parse_header(prefix: Buffer, file_size_bytes: int) -> dict[str, TensorInfo]:
+def parse_header(prefix: Buffer, file_size_bytes: int, allows_fp8: bool = False) -> dict[str, TensorInfo]:
     """Parse the header in `prefix`, and check that the tensors cover the rest of the file exactly."""
     data_offset = get_data_offset(prefix)
     if data_offset > file_size_bytes:
@@ -58,16 +60,17 @@ def parse_header(prefix: Buffer, file_size_bytes: int) -> dict[str, TensorInfo]:
         raise InvalidInputError(f"malformed safetensors header: {error}") from None
     offset = 0
     for name, tensor in sorted(tensors.items(), key=lambda item: item[1].data_offsets):
-        _check_tensor(name, tensor, offset)
+        _check_tensor(name, tensor, offset, allows_fp8)
         offset += tensor.size_bytes
     if data_offset + offset != file_size_bytes:
         raise InvalidInputError(f"size_bytes={file_size_bytes}, but the header describes {data_offset + offset} bytes")
     return tensors
 
 
-def _check_tensor(name: str, tensor: TensorInfo, offset: int) -> None:
+def _check_tensor(name: str, tensor: TensorInfo, offset: int, allows_fp8: bool) -> None:
+    is_fp8 = allows_fp8 and tensor.dtype == FP8_DTYPE_NAME
     is_quantized = len(tensor.shape) == 3 and tensor.shape[2] in GROUP_DTYPES_BY_SIZE
-    if tensor.dtype not in VALUE_DTYPES and not (tensor.dtype == QUANTIZED_DTYPE_NAME and is_quantized):
+    if tensor.dtype not in VALUE_DTYPES and not is_fp8 and not (tensor.dtype == QUANTIZED_DTYPE_NAME and is_quantized):
         raise InvalidInputError(f"tensor {name} has unsupported dtype={tensor.dtype}; expected F32, F16 or BF16")
     expected = (offset, offset + math.prod(tensor.shape) * ITEM_SIZES_BYTES[tensor.dtype])
     if tensor.data_offsets != expected:
