@@ -168,6 +168,15 @@ def test_burst_is_admitted_only_as_far_as_its_chain_will_be_on_time(simulate):
     assert compute_late_share(results) == 0
 
 
+def test_idle_scheduler_admits_a_long_prompt_however_slow_earlier_ones_were(simulate):
+    simulation = simulate(model_count=1, chain_count=1, core_count=0.5)
+    requests = [simulation.offer_request(prompt_token_count=4000, max_tokens=1) for _ in range(3)]
+    while not all(request.is_done for request in requests):
+        simulation.advance_time(0.1)
+    simulation.advance_time(0.1)
+    assert simulation.offer_request(prompt_token_count=8000)
+
+
 def test_idle_scheduler_admits_120_chats_of_one_model(simulate):
     simulation = simulate()
     assert all(simulation.offer_request(prompt_token_count=300) for _ in range(120))

@@ -159,7 +159,7 @@ class Planner:
         job = Reservation(
             manifest_id, account_id, costs, now_s, timeout_s, prompt_count, max_tokens, step_slack_s, sizes, prompt, 0.0
         )
-        job.step_s = _compute_step_s(job)
+        job.step_s, job.is_contended = _compute_step_s(job), not self.is_idle
         return job
 
     def compute_overload_wait_s(self, age_s: float) -> float:

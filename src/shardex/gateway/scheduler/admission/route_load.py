@@ -54,6 +54,7 @@ class Reservation:
     prompt: PromptCost | None  # Until the current attempt's first token.
     step_s: float  # What it adds to each decode pass.
     waited_s: float = 0.0  # Before its admission, as far as an overload is the cause.
+    is_contended: bool = False  # Its scheduler was busy at its admission, so other routes may use the same cores.
     token_count: int = 0
     held_token_count: int = -_HOLD_TOKEN_COUNT  # Its `token_count` when its frame last waited for another.
     route: "RouteLoad | None" = None
@@ -247,7 +248,9 @@ class RouteLoad:
     def _compute_contention_s(self, job: Reservation) -> float:
         """Return what sharing cores with other routes may add to its prompt."""
         assert job.prompt
-        return 0.0 if self.costs.is_large else _CONTENTION_FACTOR * (self._shared_fit.stretch - 1) * job.prompt.idle_s
+        if self.costs.is_large or not job.is_contended:
+            return 0.0
+        return _CONTENTION_FACTOR * (self._shared_fit.stretch - 1) * job.prompt.idle_s
 
     def _count_frames(self, step_s: float, stream_count: int) -> float:
         """Return among how many frames the streams are divided. The members divide those of an unpaced route."""
