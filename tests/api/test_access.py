@@ -167,6 +167,21 @@ async def test_full_gateway_refuses_before_the_engine_and_reserves_a_share(gatew
     await blocked
 
 
+async def test_refusal_during_a_takeover_holds_no_account_to_a_share(monkeypatch, gateway, client):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
+    gateway.engine.scripts = [[BLOCK, 1], [BLOCK, 1], [OverloadedError("every audit window is full")]]
+    blocked = asyncio.gather(*[client.post_json("/v1/completions", COMPLETION_BODY) for _ in range(2)])
+    await wait_until(lambda: len(gateway.engine.requests) == 2)
+    gateway.engine.is_moving = True
+    async with ApiClient([gateway.url], API_KEYS["bob"]) as bob:
+        with pytest.raises(ApiError, match="audit window"):
+            await bob.post_json("/v1/completions", COMPLETION_BODY)
+    gateway.engine.is_moving = False
+    await client.post_json("/v1/completions", COMPLETION_BODY)
+    gateway.engine.unblocked.set()
+    await blocked
+
+
 async def test_key_in_a_malformed_header_is_not_logged(gateway, caplog):
     host, port = gateway.url.removeprefix("http://").split(":")
     reader, writer = await asyncio.open_connection(host, int(port))

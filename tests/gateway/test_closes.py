@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from shardex.accounting import layout
-from shardex.accounting.closes import CLOSE_TIMEOUT_S
+from shardex.accounting.closes import CLOSE_TIMEOUT_S, LOOKUP_INTERVAL_S
 from shardex.accounting.seals import SealedRequestError
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.ledger.records import Outcome
@@ -163,6 +163,21 @@ async def test_close_only_raises_the_credit_of_a_running_schedulers_final_record
     await closing
     assert await list_credits(harness, request) == [25] * 4
     assert not frontend.auditor._checker.outcome_counts[Outcome.PASSED]
+
+
+@simulate
+async def test_front_end_that_wakes_after_the_final_record_raises_it_before_a_periodic_lookup(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    await request.commit_record(20, "")
+    async with asyncio.timeout(LOOKUP_INTERVAL_S / 2):
+        await request.close_stream(frontend, 20, 20)
+        request.billing.close()
+    other = await gateway.open_request()
+    other.billing.update_attempt(other.create_attempt(30), is_running=False)
+    await other.billing.commit_record(20, is_interim=False)
+    async with asyncio.timeout(LOOKUP_INTERVAL_S / 2):
+        await other.close_stream(frontend, 30, 25)
+    assert (await harness.cooperative.reader.get_balance("requester")).spent_credit == 4 * (20 + 25)
 
 
 @simulate

@@ -37,7 +37,9 @@ logger = logging.getLogger(__name__)
 # Members keep their edges, and the settler keeps a running job pending, for at least twice as long.
 CLOSE_TIMEOUT_S = 300.0
 SEAL_INTERVAL_S = 0.25
-LOOKUP_INTERVAL_S = 6.0  # While the request's process seems to run. It exceeds the time to a dead one's adoption.
+# While the request's process holds its log, lookups are this far apart. The first is sooner if the process writes.
+LOOKUP_INTERVAL_S = 6.0  # It exceeds the time to a dead process's adoption.
+FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
 RETRY_DELAY_S = 0.5
 MAX_SEAL_COUNT = 400  # Per transaction.
 CONCURRENT_LOOKUP_COUNT = 4
@@ -50,11 +52,18 @@ class Close:
     request_id: str
     process_id: bytes  # Of the scheduler that ran the request.
     locator: str
-    expiry_s: float
+    created_at_s: float
     is_final: bool = False  # The request has a final record.
     may_be_sealed: bool = False
     record: RequestRecord | None = None  # The final one that pays for all that `write_close` was last asked to.
-    is_sealed: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    is_sealed: bool = False
+    is_looked_up: bool = False
+    first_head_revision: int = 0  # Of its own log.
+    is_due: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)  # For a lookup.
+
+    @property
+    def expiry_s(self) -> float:
+        return self.created_at_s + CLOSE_TIMEOUT_S
 
     @property
     def writer_id(self) -> str:
@@ -75,7 +84,7 @@ class Closes:
         await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
 
     def create_close(self, request_id: str, process_id: bytes) -> Close:
-        return Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s() + CLOSE_TIMEOUT_S)
+        return Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s())
 
     async def write_close(self, close: Close, create_record: CreateRecord) -> RequestRecord | None:
         """Commit what `create_record` makes of the newest record. Return None if that is nothing, or `close` expires.
@@ -105,13 +114,15 @@ class Closes:
         return None
 
     async def _wait_for_seal(self, close: Close) -> bool:
-        close.is_sealed.clear()  # A rollback of the store may have lost an earlier one.
+        close.is_sealed = False  # A rollback of the store may have lost an earlier one.
+        close.is_due.clear()
         self._unsealed[close] = None
         try:
-            await wait_for_event(close.is_sealed, LOOKUP_INTERVAL_S)
+            await wait_for_event(close.is_due, LOOKUP_INTERVAL_S)
         finally:
             self._unsealed.pop(close, None)
-        return close.is_sealed.is_set()
+        close.is_looked_up = True
+        return close.is_sealed
 
     async def _find_record(self, request_id: str) -> LoggedRequest | None:
         async with self._lookup_slots:
@@ -140,10 +151,19 @@ class Closes:
             elif close.is_final or not head.is_active or head.process_id != close.process_id:
                 close.may_be_sealed = True
                 new_closes.append(close)
+            elif not close.is_looked_up:
+                revision = layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id)
+                close.first_head_revision = close.first_head_revision or revision
+                if (
+                    revision != close.first_head_revision
+                    and get_monotonic_s() >= close.created_at_s + FIRST_LOOKUP_DELAY_S
+                ):
+                    close.is_due.set()
         puts = {layout.SEAL_PREFIX + close.request_id: encode_seal(close.locator, offset) for close in new_closes}
         conditions = {key: layout.get_revision(snapshot, key) for key in (layout.FENCE_KEY, ROLLBACK_KEY, *puts)}
         if puts and await self._store.transact(conditions, puts):
             sealed_closes += new_closes
         for close in sealed_closes if rollback_count == self._writer.rollback_count else ():
             self._unsealed.pop(close, None)
-            close.is_sealed.set()
+            close.is_sealed = True
+            close.is_due.set()

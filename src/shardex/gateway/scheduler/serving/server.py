@@ -202,13 +202,13 @@ class StreamServer(SchedulerStatus):
             opening.continuation,
             get_monotonic_s() - opening.age_s,
         )
-        task = asyncio.create_task(self._generate(request, opening.sizes, sink))
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.
+        task = asyncio.create_task(self._generate(request, opening.sizes, sink, was_moving))
         task.add_done_callback(functools.partial(self._report_result, frontend, sink, request, was_moving))
         sink.cancel_generation = task.cancel
 
     async def _generate(
-        self, request: GenerationRequest, sizes: list[tuple[int, int]], sink: MessageSink
+        self, request: GenerationRequest, sizes: list[tuple[int, int]], sink: MessageSink, was_moving: bool
     ) -> RequestRecord | ShardexError:
         key = request.manifest.manifest_id, request.account_id
 
@@ -226,7 +226,7 @@ class StreamServer(SchedulerStatus):
             return await self._engine.generate(request, sink)
         except ShardexError as error:
             is_overloaded = isinstance(error, OverloadedError) and not isinstance(error, NoSlotError)
-            release_share(is_overloaded and self._is_within_share(*key))
+            release_share(is_overloaded and not was_moving and self._is_within_share(*key))  # No account causes a move.
             return error.with_traceback(None)
         finally:
             release_share()
