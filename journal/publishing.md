@@ -81,6 +81,16 @@ Six layers in every block of Qwen3-30B-A3B looked better, on the guess that a ba
 cheaper than one layer. That was wrong. With random Q4 weights on one thread (medians of 6 alternating steps), a layer took 1.5, 4.5 and
 14.7 ms for 1, 4 and 16 streams, and the head 7.3, 3.6 and 4.4 times as long. The last block's decode step would take 10.4 layers' time, to save 0.02 GiB.
 
+## FP8 checkpoints
+
+Members have no FP8 kernel, so a block file's view dequantizes the rows that are read, and publishing still writes no copy. The result is
+bfloat16, as in transformers without a GPU; float32 would be exact, but four times the checkpoint's size.
+
+Packing 4 layers of Qwen3-30B-A3B's shape with 32 random experts (1,328 MiB in bfloat16), on 4 cores of a busy machine, three alternating
+runs each: 9.2 to 10.5 s from FP8, and 2.7 to 3.7 s from bfloat16. With `--quantize q4`, 9.4 to 10.0 s and 4.7 to 5.1 s. About half of the
+difference is the sample of hidden states, which dequantizes on one thread. Tiles of 256 KiB, to avoid the page faults of large temporary
+arrays, were slower: 9.6 to 12.8 s against 8.0 to 9.1.
+
 ## Wrong guesses
 
 - The Hub client's `OverflowError` with a large `HF_HUB_ETAG_TIMEOUT` looked like a bug in `huggingface_hub`. It is in
