@@ -109,13 +109,12 @@ class _Scenario:
 
     def check_availability(self) -> None:
         def is_excused(exchange: Exchange, outage: Outage) -> bool:
-            is_own = exchange.gateway_index == outage.gateway_index
-            last_start_s = outage.ended_at_s if is_own else outage.started_at_s
-            return exchange.started_at_s <= last_start_s and outage.started_at_s <= exchange.ended_at_s
+            is_concurrent = exchange.started_at_s <= outage.ended_at_s and outage.started_at_s <= exchange.ended_at_s
+            return is_concurrent and exchange.gateway_index == outage.gateway_index
 
         failed = [exchange for exchange in self.client.exchanges if not exchange.is_complete]
         self.report.check_violations(
-            f"of {len(failed)} failed requests, each was sent to a lost gateway or was open at its loss",
+            f"of {len(failed)} failed requests, each was sent to a lost gateway",
             collections.Counter(
                 (exchange.status, exchange.error[:120])
                 for exchange in failed
