@@ -69,3 +69,18 @@ Placement moved members constantly in both. With that fixed, this version had 76
 It is **worse** there, and both miss 99%. It admitted more of the warm-up, which left less for the measured requests, and kept the cores busier. The likely cause of the lateness is that
 members then starve the gateways, whose delay precedes admission. The pressure of routes on the scheduler's machine now counts 1.25 times, which was not measured at that size.
 It was adopted for the separate machines, which are the product's case.
+
+**Five cores of a busy machine,** with 126 members, 7 models and 3 gateways, at `ce2fce5` against the commit before the cost model. `short` is one pair of runs and `full` two, so only large differences count.
+
+| | Earlier rules | This |
+|---|---|---|
+| `short:400:12`: on time; first token's p99 | 93.8%; 792 ms | 100%; 292 ms |
+| `short:1200:10`: on time/s; late; refusal p50 | 392; 1,282; 545 ms | 713; 30; 295 ms |
+| `short:280:12:pause`: on time; first token's p99 | 100%; 802 ms | 100%; 1,143 ms |
+| `--steady full:16:30`: on time; members' CPU ms | 100, 100%; 164, 174 | 100, 100%; 168, 190 |
+| Its warm-up's misses in a new co-op, of about 430; not explained | 10, 0 | 49, 10 |
+
+With SmolLM2-135M on four members that share those cores, 1, 16 and 32 streams gave 74, 581 and 725 tokens/s before, and 78 to 94, 454 to 604 and 664 to 703 in two runs now. A cold burst of eight prompts lost five before, and none now.
+That test also found that an idle scheduler refused every long prompt after slow ones, since it applied their stretch to the next. The shared stretch now counts only above 16 running requests.
+
+Not measured: a model above 135M parameters, home links, members that are slowed instead of paused, and any run of ten minutes.

@@ -24,6 +24,6 @@ It served more in five of six phases, but made up to 9% of the admitted requests
 socket's queue precedes admission, and only the loop's delay shows it. More gateways should avoid the refusals.
 
 **Fix.** A burst may delay the loop by 70 ms, and only a delay that lasts for seconds is held to 45 ms. While the limit refuses requests, the loop's delay also counts
-against each first token's deadline, which the attempt above lacked. See [the cost model](../cost-model.md). The reproduction on real processes was not repeated.
+against each first token's deadline, which the attempt above lacked. See [the cost model](../cost-model.md). On 5 cores, `short:400:12` then had no refusal instead of 299, and three times that rate made 0.4% of the admitted requests late, in one pair of runs.
 
 **Test.** `test_burst_of_short_requests_that_are_on_time_is_admitted` in `tests/gateway/test_admission.py`.
