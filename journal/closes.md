@@ -71,7 +71,7 @@ recomputation caused that is not known.
 
 ## What is left
 
-- **A continuation recomputes.** On a large model that takes as long as its prompt and output did, although the members may still have their caches. Admission does not yet count the tokens that it inherits.
+- **A continuation recomputes.** On a large model that takes as long as its prompt and output did, although the members may still have their caches.
 - **Each close looks up its request,** four at a time per gateway, which searches the archive on coordinators. A third of 128 gateways would cause some 30,000 lookups; that was not run. A closer could read a lost log's last batches once instead.
 - **Only the last member's own job waits for the last edge.** If it and all members after a drawn one withhold their edges, that job is excused and paid, as it is when a scheduler's disk is lost.
 - **A new scheduler may start jobs before it sees the closer's claim,** for as long as its mirror lags. The same holds for a draw that a woken scheduler records.
