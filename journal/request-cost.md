@@ -156,3 +156,34 @@ A small head now runs on the event loop, and unused adjustments are skipped. In 
 runs in a thread.
 
 Not tried: one pass for a turn's decode steps and short prompts.
+
+## The manual's figures before partitions
+
+On 28 Zen 5 vCPUs at `db56c38`, one run of `full:46:600` was **sustained**: 99.64% on time, a first token p99 of 0.78 s, no check older than
+6.6 s, and 34 GiB in all. A request cost 493 CPU ms, 91 of them in gateways. The targets of 100/s, 250 ms and 25 ms are **missed**.
+
+A request then read 1.6 GB of float32 KV cache, and now reads 53% of that as [int16](../docs/kernels.md). That machine reads 336 GB/s, which would allow 210 requests/s with float32; the Zen 3 machine below, 72.
+[The journal](request-cost.md) divides the cost, and times other shapes with `python -m benchmarks.shapes`.
+
+Three alternating runs on 32 Zen 3 vCPUs, too short to show a rate that lasts:
+
+| Phase | Measure | `1cf7ee6` | `9bdf26b` |
+|---|---|---|---|
+| `short:2000:10` | On time | 97.4, 98.0, 98.5% | 100, 100, 98.6% |
+| Then `short:6000:15`; that rate is **missed** | On time/s | 2,558, 2,392, 2,377 | 2,716, 2,581, 3,190 |
+| `full:60:25` with outputs capped at 250, at `7ead16b` | On time/s | 32, 29, 26 | 57, 52, 57 |
+| | CPU ms per request | 952, 934, 1,133 | 644, 728, 722 |
+
+Protocol 3, on 32 vCPUs: three alternating runs of `short:1000:15 short:5000:15 full:30:20`, with `--standin-count 16 --members 300 --gateways 8`
+and no cheater. By the medians, a `short` request costs 19% more CPU than at `e11171c`, and a `full` one 46% more. Other tenants took up to 5 cores
+during `short:5000:15`, so that phase is no clean comparison.
+
+| Phase | Measure | `e11171c` | `7383372` |
+|---|---|---|---|
+| `short:1000:15` | On time | 100, 100, 100% | 100, 100, 100% |
+| | CPU ms per request | 10.0, 11.5, 9.7 | 11.9, 12.6, 11.6 |
+| `short:5000:15` | On time/s | 3,001, 1,587, 2,918 | 1,918, 1,708, 1,784 |
+| `full:30:20` | On time | 99.7, 100, 99.8% | 100, 100, 100% |
+| | CPU ms per request | 782, 760, 835 | 974, 1,154, 1,142 |
+| | Of those, in the store | 80, 81, 77 | 178, 207, 190 |
+| Whole run | Seconds waiting for the host's CPU | 5, 172, 4 | 32, 53, 88 |

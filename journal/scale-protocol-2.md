@@ -71,3 +71,44 @@ killed the store's leader and then its successor, so the store had no quorum for
   step relays its members' edges for 100 jobs, which doubles the hops. I did not trace it.
 - A new co-op refused or failed 4 to 58% of the requests of its first 20 s.
 - One machine's 50 spools held 12 GB near the end of the third run, and its free space was still falling.
+
+## The manual's figures before partitions
+
+### Chat lengths
+
+The target of 2,000 `full` requests/s on 6,000 members and 1,200 cores is **missed**. An eighth of that co-op narrowly
+[sustains](../docs/benchmarking.md#sustained) 120/s instead of 250/s, so the whole was not run.
+
+[The launcher](../benchmarks/machines/README.md) put 750 members, 40 `tiny` models, 16 gateways, 6 replicas, etcd and the load
+generator on 20 VMs of 8 cores, with 40 ms round trips. All members accept connections, 8 cheat, and 1% leave each minute.
+Such VMs read 78 to 111 GB/s. Their network is tunnelled, and other tenants took up to a third of a VM's CPU time.
+
+```sh
+python benchmarks/peak_history.py record full:120:600 --seed 10 --round-trip-s 0.04 --revoke-after-s 555 --output FILE
+```
+
+Between 95 and 255 s, the new co-op loses a gateway, the store's leader, a replica and a tenth of the members, for 30 s each.
+
+| 120/s at `4712555` | |
+|---|---|
+| On time; the target is 99% | 99.03% |
+| Refused / late / failed with the lost gateway | 0.23 / 0.32 / 0.42% |
+| First token p50 / p99 | 0.37 / 1.34 s |
+| CPU ms per request: members / gateways / whole VMs | 385 / 66 / 631 |
+| Busy cores | 75 of 160 |
+| Oldest check | 5 s |
+| Largest memory growth of a role | 3% |
+
+P1 to P5 held in the recorded history, and the 0.3% of answers that were checked were right.
+
+By extrapolation, 6,000 members on 1,200 cores would sustain 900/s at most. 2,000/s would keep 1,260 cores fully busy,
+and would need 2,700 at this utilization. [The journal](slow-machines.md) has every run and the bottlenecks.
+
+### A surge
+
+The least requested model gets half of all requests. It should reach 95% on time within 60 s, while the others keep 99%.
+
+| Phase | Where | That model | Others |
+|---|---|---|---|
+| `short:1750:80:surge` | [One machine](../docs/performance.md#inference), three runs, with the placement of `dc16a49` | 100% from the first 10 s | 100% |
+| `full:84:180:surge` | As above, at the older `e692f9e`; **missed** | 63% at first, 95% after 70 s | 91.5% |
