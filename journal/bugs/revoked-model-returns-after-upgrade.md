@@ -12,6 +12,7 @@ unrevoked manifest with these weights, nothing returns to service, so it is allo
 **Rejected.** Refusing in the coordinator: it would follow the upload, and a publisher can always change one weight, so the check guards
 against accidents only. Requiring equal metadata files: a release may rewrite `config.json`.
 
-**Cost.** One call per revoked manifest at each `publish`. Another name, `--blocks` or `--quantize` is a deliberate choice, and is not refused.
+**Cost.** One call per revoked manifest at each `publish`. Another name or `--quantize` is a deliberate choice, and is not refused.
+Neither was another `--blocks`, which a [later fix](revoked-model-returns-with-other-blocks.md) supersedes.
 
 **Test.** `test_revoked_weights_stay_out_although_their_manifest_id_changes` in `tests/e2e/test_up.py`. The script passes, also with the real 1cf7ee6.

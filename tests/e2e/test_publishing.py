@@ -71,6 +71,23 @@ def test_fetched_model_equals_the_published_one_in_transformers(
     assert json.loads(run_shardex("publish", tmp_path / "copy", "--name", dtype, "--blocks", 5, *options)) == published
 
 
+def test_revoked_weights_are_refused_with_other_blocks(shared_cluster, model_directory, tmp_path):
+    option = ("--cluster", shared_cluster.cluster_path)
+
+    def publish_directory(directory, block_count, *arguments, expected_status=0):
+        arguments = ("--name", "revoked-blocks", "--blocks", block_count, "--immediate", "--json", *arguments)
+        return run_shardex("publish", directory, *arguments, *option, expected_status=expected_status)
+
+    revoked_id = json.loads(publish_directory(model_directory, 4))["manifest_id"]
+    run_shardex("revoke", "--manifest", revoked_id, *option)
+    expected = f"manifest_id={revoked_id}, with the same name and weights, is revoked"
+    assert expected in publish_directory(model_directory, 5, expected_status=1)
+    publish_directory(model_directory, 5, "--allow-revoked-weights")
+    publish_directory(model_directory, 6)  # The name still serves these weights.
+    write_standin(tmp_path / "other", "small", 8)
+    publish_directory(tmp_path / "other", 5)
+
+
 async def test_kv_dtype_is_part_of_the_manifest(shared_cluster, model_directory):
     description = shared_cluster.description
     for name, options in (("default-kv", []), ("float32-kv", ["--kv-dtype", "float32"])):

@@ -15,7 +15,7 @@ from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, Experts, Rop
 from shardex.model.checkpoints import hub, packing
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.huggingface_config import read_config
-from shardex.model.checkpoints.packing import PackingOptions, pack_model
+from shardex.model.checkpoints.packing import PackingOptions, has_same_weights, pack_model
 from shardex.model.checkpoints.safetensors_format import encode_header, read_tensors
 from shardex.model.layout import get_tensor_shapes, partition_layers
 from shardex.model.standin import write_standin
@@ -156,6 +156,23 @@ def test_previous_manifest_keeps_its_division_of_layers(tmp_path, monkeypatch):
     assert pack_directory(tmp_path).manifest != previous
     assert pack_directory(tmp_path, previous=previous.content).manifest == previous
     assert len(pack_directory(tmp_path, previous=previous.content, block_count=5).manifest.content.blocks) == 5
+
+
+@pytest.mark.parametrize("options", [{}, {"quantization": "q4"}, {"shard_size_bytes": 2 * CHUNK_SIZE_BYTES}])
+def test_weight_comparison_is_independent_of_layer_ranges(tmp_path, monkeypatch, options):
+    write_standin(tmp_path, "small", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(packing, "partition_layers", lambda *_: [range(3), range(3, 5), range(5, 7), range(7, 8)])
+        earlier = pack_directory(tmp_path, **options).manifest.content
+
+    def matches_earlier_weights(**changes):
+        return has_same_weights(tmp_path, pack_directory(tmp_path, **options | changes).manifest.content, earlier)
+
+    assert matches_earlier_weights()
+    assert matches_earlier_weights(block_count=5)
+    assert not matches_earlier_weights(quantization="q8")
+    update_weights(tmp_path, {NORM_NAME: 2 * load_weights(tmp_path)[NORM_NAME]})  # Only the last block changes.
+    assert not matches_earlier_weights()
 
 
 def test_memory_does_not_grow_with_the_model(directory):

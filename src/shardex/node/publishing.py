@@ -9,13 +9,14 @@ import contextlib
 import logging
 import threading
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, RevokedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.checkpoints.packing import PackedModel, PackingOptions, list_metadata_paths, pack_model
+from shardex.model.checkpoints.packing import PackingOptions, has_same_weights, list_metadata_paths, pack_model
 from shardex.node.messages import GetModelCommandId, ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
@@ -28,6 +29,8 @@ from shardex.trust.identity import Role
 from shardex.trust.revocation import RevocationKind
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 STALL_TIMEOUT_S = 120.0
 UNREACHABLE_REPLICA_TIMEOUT_S = 60.0  # Then the other replicas take its share.
@@ -49,11 +52,11 @@ async def publish_model(
 ) -> VerifiedManifest:
     """Return once the replicas hold the model durably and `name` refers to it. `node` must be a publisher."""
     modification_times = _read_modification_times(directory)
-    packed = await _pack_in_thread(node, directory, name, options, on_progress)
+    packed = await _hash_in_thread(partial(pack_model, directory, name, node.identity, options), on_progress)
     manifest = packed.manifest
     node.trust.require(manifest)
     if not allows_revoked_weights:
-        await _refuse_revoked_weights(node, manifest)
+        await _refuse_revoked_weights(node, directory, manifest, on_progress)
 
     def report_upload(verified_bytes: int, total_bytes: int) -> None:
         # The swarm refuses to serve a changed chunk, which would otherwise only show as a stalled upload.
@@ -78,33 +81,42 @@ async def publish_model(
     return manifest
 
 
-async def _refuse_revoked_weights(node: Node, manifest: VerifiedManifest) -> None:
+async def _refuse_revoked_weights(
+    node: Node, directory: Path, manifest: VerifiedManifest, on_progress: PublishingCallback
+) -> None:
     """Raise RevokedError if `manifest` would return a revoked manifest's weights to service under the same name.
 
     A manifest's ID does not identify a model: it changes with any option, and with the files that a release includes.
     """
 
-    def is_same_model(other: VerifiedManifest) -> bool:
-        return (other.content.name, other.content.blocks) == (manifest.content.name, manifest.content.blocks)
+    async def is_same_model(other: VerifiedManifest) -> bool:
+        return other.content.name == manifest.content.name and await _hash_in_thread(
+            partial(has_same_weights, directory, manifest.content, other.content), on_progress
+        )
 
+    async def find_revoked_manifest_id() -> str | None:
+        for revocation in list(node.trust.revocations):
+            with contextlib.suppress(NotFoundError):  # `revoke --force` accepts any ID.
+                if revocation.kind == RevocationKind.MANIFEST and await is_same_model(
+                    await node.get_manifest(revocation.subject_id)
+                ):
+                    return revocation.subject_id
+        return None
+
+    if not (revoked_id := await find_revoked_manifest_id()):
+        return
     with contextlib.suppress(NotFoundError):
         current = await node.resolve_model(manifest.content.name)
-        if is_same_model(current) and not node.trust.is_revoked(current):
+        if not node.trust.is_revoked(current) and await is_same_model(current):
             return  # Revocation is also how an operator deletes an earlier version from the replicas.
-    for revocation in list(node.trust.revocations):
-        with contextlib.suppress(NotFoundError):  # `revoke --force` accepts any ID.
-            if revocation.kind == RevocationKind.MANIFEST and is_same_model(
-                await node.get_manifest(revocation.subject_id)
-            ):
-                raise RevokedError(
-                    f"manifest_id={revocation.subject_id}, with the same name and weights, is revoked; "
-                    "if its fault was in another file or an option, run `shardex publish --allow-revoked-weights`"
-                )
+    raise RevokedError(
+        f"manifest_id={revoked_id}, with the same name and weights, is revoked; "
+        "if its fault was in another file or an option, run `shardex publish --allow-revoked-weights`"
+    )
 
 
-async def _pack_in_thread(
-    node: Node, directory: Path, name: str, options: PackingOptions, on_progress: PublishingCallback
-) -> PackedModel:
+async def _hash_in_thread(function: Callable[[Callable[[int, int], None]], T], on_progress: PublishingCallback) -> T:
+    """Call `function` with a progress callback, which raises CancelledError once this task is cancelled."""
     loop = asyncio.get_running_loop()
     is_cancelled = threading.Event()
 
@@ -114,7 +126,7 @@ async def _pack_in_thread(
         loop.call_soon_threadsafe(on_progress, "hashing", hashed_bytes, total_bytes)
 
     try:
-        return await asyncio.to_thread(pack_model, directory, name, node.identity, options, report_progress)
+        return await asyncio.to_thread(function, report_progress)
     finally:
         is_cancelled.set()
 

@@ -180,6 +180,33 @@ def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> me
     return content
 
 
+def has_same_weights(
+    directory: Path, manifest: Manifest, other: Manifest, on_progress: Callable[[int, int], None] | None = None
+) -> bool:
+    """Return whether `manifest`, packed from `directory`, holds the weights of `other`, whatever their layer ranges.
+
+    If the ranges differ, hash `directory` again with those of `other`, up to the first block that differs.
+    """
+    if manifest.architecture.layer_count != other.architecture.layer_count:
+        return False
+    if _list_layer_ranges(manifest) == _list_layer_ranges(other):
+        return manifest.blocks == other.blocks
+    checkpoint = open_checkpoint(directory)
+    for layers, block in zip(_list_layer_ranges(other), other.blocks, strict=True):
+        file, path = _create_block_file(checkpoint, layers, manifest.contract), block.file.path
+        if file.size_bytes != block.file.size_bytes:
+            return False
+        leaves = _hash_files({path: file}, on_progress)[path]
+        shard_size_bytes = math.ceil(block.file.shards[0].size_bytes / CHUNK_SIZE_BYTES) * CHUNK_SIZE_BYTES
+        if _create_entry(path, file.size_bytes, leaves, shard_size_bytes, {}) != block.file:
+            return False
+    return True
+
+
+def _list_layer_ranges(manifest: Manifest) -> list[range]:
+    return [range(block.start_layer, block.stop_layer) for block in manifest.blocks]
+
+
 def _is_same_except_context(earlier: Architecture, current: Architecture) -> bool:
     """Earlier releases derived a shorter context from the same config.json, and with it the window."""
     return current == msgspec.structs.replace(earlier, context_length=current.context_length, window=current.window)
@@ -218,7 +245,7 @@ def _select_layer_ranges(checkpoint: Checkpoint, options: PackingOptions, contra
         and len(previous.blocks) == block_count
         and _is_same_except_context(previous.architecture, architecture)
     ):
-        return [range(block.start_layer, block.stop_layer) for block in previous.blocks]
+        return _list_layer_ranges(previous)
     return partition_layers(architecture, block_count)
 
 
