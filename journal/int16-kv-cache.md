@@ -56,7 +56,7 @@ We guessed that this limit kept every softmax linear. [It did not](framing-searc
 
 ## The floor
 
-Honest SmolLM2 jobs of 1,366 positions scored up to 1.7e-4, and `tiny` 8e-6. A member is given less work above half of the floor, so 3e-4 was too low. With 5e-4 for all models,
+Honest SmolLM2 jobs of 1,366 positions scored up to 1.7e-4, and `tiny` 8e-6. A member is given less work above half of the floor, so 3e-4 was too low. Later, one of 12,056 short natural comparisons scored 8.2e-4, and was acquitted by the first noisy run. With 5e-4 for all models,
 float16 weights passed on `tiny`, where they score 3e-4 to 6e-4. So the floor is 1e-4 per layer of a block, up to 5e-4. Float16 weights then convict in about 60% of
 `tiny` jobs.
 
@@ -68,7 +68,8 @@ from 1.0003 to between 1.001 and 1.01.
 **A float16 cache is not convicted,** although that was a target. It scores 0.3 to 0.7 of the tolerance on `tiny`, and honest flips can be aligned to score as much. So the two cannot
 be told apart without risking P4. It saves 6% of the bytes and no arithmetic.
 
-With experts, 4 of 20 honest jobs flipped a near tie, against 3 of 20 with a float32 cache, so int16 is their default too.
+With experts, 4 of 20 honest jobs flipped a near tie, against 3 of 20 with a float32 cache, so we made int16 their default too. A larger run had 28 of 160, against
+[26 of 320](expert-routing.md) with float32 earlier. So about twice as many of their screens disagree, and of their rebuilt caches are refused. None was convicted.
 
 ## Answers
 

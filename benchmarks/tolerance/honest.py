@@ -122,13 +122,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model_directory", type=Path)
     parser.add_argument("--comparison-count", type=int, default=100_000)
+    parser.add_argument("--families", nargs="+", choices=FAMILIES, default=FAMILIES)
     parser.add_argument("--seed-count", type=int, default=1, help="searches per block and searched family")
     parser.add_argument("--cpu-names", nargs="*", choices=CPU_FEATURES, default=[], help="more compilation targets")
     parser.add_argument("--wire-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    tasks = list(plan_tasks(arguments.comparison_count, arguments.seed_count))
+    tasks = [task for task in plan_tasks(arguments.comparison_count, arguments.seed_count) if task[1] in arguments.families]
     dtypes = arguments.wire_dtype, arguments.kv_dtype
     run = functools.partial(run_task, arguments.model_directory, dtypes, arguments.cpu_names)
     tallies: dict[str, Tally] = defaultdict(Tally)
@@ -137,7 +138,7 @@ def main() -> None:
             tallies[family].add(tally)
             tallies["total"].add(tally)
             print(f"{family}: {dict(tallies['total'].counts)}", file=sys.stderr, flush=True)
-    for family in (*FAMILIES, "total"):
+    for family in (*arguments.families, "total"):
         print(json.dumps({"family": family} | vars(tallies[family])))
     sys.exit(tallies["total"].counts["convictions"] > 0)
 

@@ -22,8 +22,10 @@ Replays per conviction after 1,155 positions, for a skipped first / last positio
 | Before | 3.5 / 157 | 3.4 / 126 | 6.4 / 105, estimated with a float32 cache |
 | With 2 and 3 | 3.7 / 20 | 1.8 / 55 | |
 | With 4, at bd1c483 | 2.4 / 8.2 | 1.4 / 29 | 1.2 / 15.8 |
+| With the [test of attention scores](../framing-searches.md), at 647ad1b | 2.7 / 9.2 | 1.1 / 34 | 1.2 / 16.8 |
 
-The two smaller shapes ran NumPy's BLAS with AVX2 only, against kernels with AVX-512. The later [test of attention scores](../framing-searches.md) adds to these costs.
+The two smaller shapes ran NumPy's BLAS with AVX2 only, against kernels with AVX-512. The weights are random. A trained model's norms and scores
+err more, so it needs more runs; that was not timed. The target for a last position was 15 replays.
 
 **Cost.** If the suspect is a block's only holder, the model's requests wait or get 429 until the verdict. A mixture of experts gains only from 3: its routers see every position, and each
 run may show that a choice was a tie. The seeded noise changed, so saved evidence whose score was close to its tolerance may get another verdict.
