@@ -129,7 +129,9 @@ def main() -> None:
     parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    tasks = [task for task in plan_tasks(arguments.comparison_count, arguments.seed_count) if task[1] in arguments.families]
+    tasks = [
+        task for task in plan_tasks(arguments.comparison_count, arguments.seed_count) if task[1] in arguments.families
+    ]
     dtypes = arguments.wire_dtype, arguments.kv_dtype
     run = functools.partial(run_task, arguments.model_directory, dtypes, arguments.cpu_names)
     tallies: dict[str, Tally] = defaultdict(Tally)
