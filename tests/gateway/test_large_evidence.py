@@ -81,7 +81,7 @@ async def test_check_goes_to_the_holder_that_can_answer(model, monkeypatch, caus
 
     monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.list_holders", lambda *_: ["first", "second"])
     monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
-    connections = {"first": SimpleNamespace(call=answer_first), "second": mock.AsyncMock()}
+    connections = {"first": SimpleNamespace(call=answer_first, send=mock.Mock()), "second": mock.AsyncMock()}
     connections["second"].call.return_value = ["second"]
     with mock.patch(
         "shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)
@@ -104,7 +104,7 @@ async def test_slow_holder_is_left_only_for_one_without_a_backlog(
 
     monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.list_holders", lambda *_: ["first", "second"])
     calls = {"first": mock.AsyncMock(side_effect=answer_slowly), "second": mock.AsyncMock(return_value=["second"])}
-    connections = {name: SimpleNamespace(call=call) for name, call in calls.items()}
+    connections = {name: SimpleNamespace(call=call, send=mock.Mock()) for name, call in calls.items()}
     with mock.patch(
         "shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)
     ):

@@ -54,7 +54,10 @@ async def start_replicas(model, blocks, monkeypatch):
             JudgeProbe: judge.answer_probe,
         }
         return SimpleNamespace(
-            call=lambda request, *_: handlers[type(request)](None, request), queue=queue, node=judge._node
+            call=lambda request, *_: handlers[type(request)](None, request),
+            send=lambda message: judge.handle_withdrawal(None, message),
+            queue=queue,
+            node=judge._node,
         )
 
     async def start(*limits_bytes):

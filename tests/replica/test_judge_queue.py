@@ -105,6 +105,42 @@ async def test_retry_after_a_timeout_does_not_repeat_the_work(model, queue):
     assert queue.judged_count == 1
 
 
+async def test_withdrawn_claim_is_not_judged_unless_it_is_sent_again(model, queue):
+    claim = model.create_claim(1, 0)
+    call = asyncio.create_task(queue.judge_claims([claim]))
+    await asyncio.sleep(0)
+    for _ in range(2):
+        queue.withdraw_claim(model.manifest.manifest_id, 1, claim.key)
+    with pytest.raises(OverloadedError, match="withdrew"):
+        await call
+    assert (queue.queued_count, queue.queued_size_bytes, queue.measure_backlogs_s()) == (0, 0, {})
+    await queue.judge_claims([model.create_claim(2, 0)])
+    await queue.judge_claims([claim])
+    assert [batch[:2] for batch in model.batches] == [(2, 1), (1, 1)]
+
+
+async def test_withdrawal_of_a_running_claim_has_no_effect(model, queue):
+    def withdraw_and_judge(block, jobs):
+        queue.withdraw_claim(model.manifest.manifest_id, 1, claim.key)
+        return model.record_batch(block, jobs)
+
+    claim = model.create_claim(1, 0)._replace(compute_results=withdraw_and_judge)
+    assert not (await queue.judge_claims([claim]))[0].is_mismatch
+
+
+async def test_oldest_claim_of_a_block_is_judged_first(model, queue):
+    def record_outputs(_, jobs):
+        outputs.extend(output for _, output in jobs)
+        return [b""] * len(jobs)
+
+    outputs = []
+    claims = [
+        model.create_claim(1, age_s)._replace(age_s=age_s, compute_results=record_outputs) for age_s in (0, 90, 40)
+    ]
+    await queue.judge_claims(claims)
+    assert outputs == [claims[index].output for index in (1, 2, 0)]
+
+
 async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model, queue, monkeypatch):
     monkeypatch.setattr(judge_queue, "MAX_BATCH_DELAY_S", 0)
     claim = model.create_claim(1, 0)._replace(

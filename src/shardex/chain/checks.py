@@ -88,6 +88,13 @@ class JudgeJobs(Request[list[Verdict]]):
 
     evidence: list[Evidence]
     has_reused_prefix: bool = False  # The replica then keeps the KV caches, for the checks of later turns.
+    age_s: float = 0.0  # The time since the gateway first requested these verdicts from any replica.
+
+
+class WithdrawJob(Message):
+    """Gateway to replica: remove a job of a JudgeJobs call from the queue, unless it has started."""
+
+    receipt: Receipt
 
 
 class ReplayBlock(Request[bytes]):

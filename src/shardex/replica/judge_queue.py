@@ -1,6 +1,7 @@
 """A bounded queue of jobs to judge. Jobs of one block are replayed together, in a thread if they are large."""
 
 import asyncio
+import bisect
 import collections
 import contextlib
 import itertools
@@ -54,6 +55,7 @@ class Claim(NamedTuple):
     job: JobInput
     output: bytes
     compute_results: Callable[[Block, Sequence[tuple[JobInput, bytes]]], Sequence[Any]] = judge_jobs
+    age_s: float = 0.0  # On arrival. A claim that another replica had queued precedes newer ones.
 
     @property
     def size_bytes(self) -> int:
@@ -72,10 +74,10 @@ class _ModelQueue:
         )
         self.layout = ChainLayout(manifest.content)
         self.max_batch_size_bytes = LARGE_BLOCK_MAX_BATCH_SIZE_BYTES if is_large else MAX_BATCH_SIZE_BYTES
-        self.claims: dict[int, collections.deque[Claim]] = {}  # By block index, in round-robin order.
+        self.claims: dict[int, collections.deque[Claim]] = {}  # By block index in round-robin order; oldest first.
         self.batch_slots = asyncio.Semaphore(LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count)
         self.emptied_at_s = 0.0
-        self.queued_at_s: dict[bytes, float] = {}  # Of unanswered claims, by key, oldest first.
+        self.queued_at_s: dict[bytes, float] = {}  # Of unanswered claims, by key, in order of arrival.
         # Of unanswered calls. A retry counts again, because it holds its own copy of the tensors.
         self.job_count = 0
         self.size_bytes = 0
@@ -117,6 +119,14 @@ class JudgeQueue:
         await asyncio.shield(completion)
         return [future.result() for future in futures]
 
+    def withdraw_claim(self, manifest_id: str, block_index: int, key: bytes) -> None:
+        """If the claim is queued and has not started, remove it. Its callers get OverloadedError."""
+        queue = self._queues.get(manifest_id)
+        claims = queue.claims.get(block_index) if queue else None
+        if claims and (index := next((i for i, each in enumerate(claims) if each.key == key), None)) is not None:
+            self._pop_future(claims[index]).set_exception(OverloadedError("a gateway withdrew the job"))
+            del claims[index]  # Only `_drain_queue` removes an empty deque, because it runs while there is one.
+
     def measure_backlogs_s(self) -> dict[str, float]:
         """Return the age of each model's oldest unanswered claim, by manifest ID."""
         now_s, queues = get_monotonic_s(), self._queues.items()
@@ -155,11 +165,15 @@ class JudgeQueue:
         queue = self._queues[claim.manifest.manifest_id]
         if not queue.claims:
             self._start_task(self._drain_queue(queue))
-        queue.claims.setdefault(claim.block_index, collections.deque()).append(claim)
         self._pending[claim.key] = future = asyncio.get_running_loop().create_future()
         queue.queued_at_s[claim.key] = get_monotonic_s()
-        future.add_done_callback(lambda _: queue.queued_at_s.pop(claim.key, None))
+        claims = queue.claims.setdefault(claim.block_index, collections.deque())
+        bisect.insort(claims, claim, key=lambda each: queue.queued_at_s[each.key] - each.age_s)
         return future
+
+    def _pop_future(self, claim: Claim) -> asyncio.Future[Any]:
+        del self._queues[claim.manifest.manifest_id].queued_at_s[claim.key]
+        return self._pending.pop(claim.key)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks.add(task := start_task(coroutine))
@@ -182,7 +196,8 @@ class JudgeQueue:
             core_slot.callback(self._core_slots.release)
             timer = asyncio.get_running_loop().call_later(TIME_SLICE_S, core_slot.close)
             try:
-                await self._run_batch(queue, batch)
+                if batch:
+                    await self._run_batch(queue, batch)
             finally:
                 timer.cancel()
                 queue.batch_slots.release()
@@ -202,7 +217,7 @@ class JudgeQueue:
                         self._finish_claim(claim, result)
         except Exception as error:  # The callers receive it; it is not cached.
             for claim in itertools.chain(*groups):
-                self._pending.pop(claim.key).set_exception(error)
+                self._pop_future(claim).set_exception(error)
 
     async def _compute_results(self, block: Block, layout: ChainLayout, claims: list[Claim]) -> Sequence[Any]:
         compute_results, jobs = claims[0].compute_results, [(claim.job, claim.output) for claim in claims]
@@ -213,7 +228,7 @@ class JudgeQueue:
 
     def _finish_claim(self, claim: Claim, result: object) -> None:
         self.judged_count += 1
-        self._pending.pop(claim.key).set_result(result)
+        self._pop_future(claim).set_result(result)
         if isinstance(result, Verdict):
             self._finished[claim.key] = result
         if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
@@ -232,6 +247,8 @@ def _count_rows(layout: ChainLayout, claims: list[Claim]) -> tuple[int, int]:
 
 
 def _take_batch(queue: collections.deque[Claim], max_size_bytes: int) -> list[Claim]:
+    if not queue:  # All of its claims were withdrawn.
+        return []
     batch = [queue.popleft()]
     size_bytes = batch[0].size_bytes
     while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= max_size_bytes:

@@ -16,6 +16,7 @@ from shardex.chain.checks import (
     JudgeStatus,
     JudgeTokens,
     ReplayBlock,
+    WithdrawJob,
 )
 from shardex.chain.layout import BlockKey
 from shardex.errors import InvalidInputError, LeaseExpiredError, OverloadedError, TooLargeError, UnauthorizedError
@@ -62,7 +63,7 @@ class Judge:
         for evidence in request.evidence:
             await self._check_witness(connection, evidence.signed_receipt.witness_id)
         await _verify_batch(request.evidence)
-        claims = [await self._create_claim(evidence, request.has_reused_prefix) for evidence in request.evidence]
+        claims = [await self._create_claim(evidence, request) for evidence in request.evidence]
         for claim, evidence in zip(claims, request.evidence, strict=True):
             self._member_ids[id(claim.job)] = evidence.signed_receipt.receipt.member_id
         try:
@@ -83,6 +84,10 @@ class Judge:
             async with self._conviction_lock:
                 await self._convict_member(claims[index].manifest, request.evidence[index], verdicts[index])
         return verdicts
+
+    def handle_withdrawal(self, connection: Connection, message: WithdrawJob) -> None:
+        receipt = message.receipt
+        self._queue.withdraw_claim(receipt.manifest_id, receipt.block_index, compute_claim_key(receipt))
 
     async def answer_backlog(self, connection: Connection, request: GetBacklog) -> dict[str, float]:
         return self._queue.measure_backlogs_s()
@@ -160,12 +165,12 @@ class Judge:
         get_block_file(manifest, block_index)
         return manifest
 
-    async def _create_claim(self, evidence: Evidence, has_reused_prefix: bool) -> Claim:
+    async def _create_claim(self, evidence: Evidence, request: JudgeJobs) -> Claim:
         receipt = evidence.signed_receipt.receipt
         manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
-        key = compute_claim_key(receipt)
-        compute_verdicts = self._judge_extensions if has_reused_prefix else self._judge_jobs
-        return Claim(key, manifest, receipt.block_index, evidence.create_job_input(), evidence.output, compute_verdicts)
+        key, job = compute_claim_key(receipt), evidence.create_job_input()
+        compute_verdicts = self._judge_extensions if request.has_reused_prefix else self._judge_jobs
+        return Claim(key, manifest, receipt.block_index, job, evidence.output, compute_verdicts, request.age_s)
 
     async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:
         receipt = evidence.signed_receipt.receipt

@@ -14,6 +14,7 @@ from shardex.chain.checks import (
     ReplayBlock,
     ReserveTransfer,
     SelectTokens,
+    WithdrawJob,
 )
 from shardex.node.evidence import ReadEvidence, answer_read
 from shardex.node.runtime import Node
@@ -50,6 +51,7 @@ async def run_replica(node: Node) -> None:
         node.endpoint.on_request(ReserveTransfer, transfers.answer_reservation, Role.GATEWAY)
         node.endpoint.on_message(EndTransfer, transfers.handle_end, Role.GATEWAY)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
+        node.endpoint.on_message(WithdrawJob, judge.handle_withdrawal, Role.GATEWAY)
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
         node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)
         node.endpoint.on_request(JudgeTokens, judge.answer_tokens, Role.GATEWAY)

@@ -1,4 +1,8 @@
-"""A gateway's client of the replicas. Overload or failure delays a verdict, and never drops it."""
+"""A gateway's client of the replicas. Overload or failure delays a verdict, and never drops it.
+
+An overload must not add work. So a call does not time out while the block's holders have similar backlogs, and a job
+that moves is withdrawn from the first replica's queue and keeps its age in the next one.
+"""
 
 import asyncio
 import collections
@@ -8,7 +12,7 @@ import itertools
 import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,6 +29,7 @@ from shardex.chain.checks import (
     ReplayBlock,
     ReserveTransfer,
     SelectTokens,
+    WithdrawJob,
 )
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.clock import get_monotonic_s
@@ -67,6 +72,7 @@ BACKLOG_STEP_S = 5.0  # The second holder must load the block, so a smaller diff
 # A busy member's window fills within a few seconds, so a call that is this late moves to a holder without a backlog.
 MAX_VERDICT_DELAY_S = 0.5
 SLOW_HOLDER_BACKOFF_S = 30.0
+MAX_BACKLOG_RATIO = 4  # A call times out at a holder whose backlog is this many times that of another.
 _POLL_INTERVAL_S = 0.2
 _MAX_TIMEOUT_DOUBLING_COUNT = 6
 _MAX_TIMEOUT_EXTENSION_FACTOR = 8
@@ -74,6 +80,12 @@ _RETRY_INTERVAL_S = 0.5
 _transfer_ids = itertools.count()
 SELECTION_TIMEOUT_S = 60.0  # A replica may have to load the block first.
 _SELECTION_CALL_TIMEOUT_S = 10.0
+
+
+class _CallConditions(NamedTuple):
+    is_avoided: Callable[[], bool]  # The call fails.
+    is_slow: Callable[[], bool]  # The call moves to the next holder.
+    is_queued: Callable[[], bool]  # The call outlasts its timeout, by up to _MAX_TIMEOUT_EXTENSION_FACTOR.
 
 
 class Judges:
@@ -185,6 +197,7 @@ class Judges:
         manifest_id = model.manifest.manifest_id
         multiplication_count = token_count * model.layout.parameter_counts[block_index]
         timeout_s = MIN_VERDICT_TIMEOUT_S + multiplication_count / MIN_MULTIPLICATIONS_PER_S
+        requested_at_s = get_monotonic_s()
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
@@ -202,9 +215,12 @@ class Judges:
                 is_avoided = functools.partial(self._is_avoided, replica_id, holder_ids)
                 due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
                 is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :])
+                is_queued = functools.partial(self._has_similar_backlog, replica_id, manifest_id, replica_ids)
+                conditions = _CallConditions(is_avoided, is_slow, is_queued)
+                request = _replace_age(request, get_monotonic_s() - requested_at_s)
                 try:
                     result = await self._call_replica(
-                        replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided, is_slow
+                        replica_id, manifest_id, request, size_bytes, scale * timeout_s, conditions
                     )
                 except OverloadedError:
                     is_overloaded |= replica_id in replica_ids
@@ -228,6 +244,14 @@ class Judges:
         backlogs_s = [response.get(manifest_id, 0.0) for response in responses]
         return get_monotonic_s() > due_at_s and any(backlog_s < MAX_VERDICT_DELAY_S / 2 for backlog_s in backlogs_s)
 
+    def _has_similar_backlog(self, replica_id: str, manifest_id: str, replica_ids: list[str]) -> bool:
+        """Return whether the replica reports a backlog of the model, and none of `replica_ids` a far shorter one."""
+        responses = self.prober.responses
+        if manifest_id not in responses.get(replica_id, ()):
+            return False
+        min_backlog_s = responses[replica_id][manifest_id] / MAX_BACKLOG_RATIO
+        return all(responses[each].get(manifest_id, 0.0) >= min_backlog_s for each in replica_ids if each in responses)
+
     def _rank_replica(self, replica_id: str, manifest_id: str) -> tuple[bool, float, float]:
         backoff_s = max(0.0, self._backoff_until_s.get((replica_id, manifest_id), 0.0) - get_monotonic_s())
         backlog_s = self.prober.responses.get(replica_id, {}).get(manifest_id, 0.0)
@@ -240,16 +264,16 @@ class Judges:
         request: Request[ResultT],
         size_bytes: int,
         timeout_s: float,
-        is_avoided: Callable[[], bool],
-        is_slow: Callable[[], bool],
+        conditions: _CallConditions,
     ) -> ResultT | None:
         async with self._call_slots[manifest_id]:
             connection = self._pool.connections.get(replica_id)
-            if connection is None or is_avoided():
+            if connection is None or conditions.is_avoided():
                 return None
             try:
                 call = asyncio.create_task(_send_call(connection, manifest_id, request, size_bytes, timeout_s))
-                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, is_avoided, is_slow)
+                call.add_done_callback(functools.partial(_withdraw_unanswered_jobs, connection, request))
+                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, conditions)
             except OverloadedError:
                 raise
             except ShardexError as error:
@@ -262,23 +286,18 @@ class Judges:
                 return None
 
     async def _wait_for_reply(
-        self,
-        call: asyncio.Future[ResultT],
-        key: tuple[str, str],
-        timeout_s: float,
-        is_avoided: Callable[[], bool],
-        is_slow: Callable[[], bool],
+        self, call: asyncio.Future[ResultT], key: tuple[str, str], timeout_s: float, conditions: _CallConditions
     ) -> ResultT:
-        """Wait while the replica answers the model's other calls: a failover would double the work of a backlog."""
+        """Wait while the replica answers the model's other calls, or a failover would only join another backlog."""
         reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
         try:
-            while not (await asyncio.wait([call], timeout=min(_POLL_INTERVAL_S, deadline_s - get_monotonic_s())))[0]:
-                if is_avoided():
+            while not (await asyncio.wait([call], timeout=_POLL_INTERVAL_S))[0]:
+                if conditions.is_avoided():
                     raise UnavailableError("no reply to probes")
-                if is_slow():
+                if conditions.is_slow():
                     self._backoff_until_s[key] = get_monotonic_s() + SLOW_HOLDER_BACKOFF_S
                     raise OverloadedError("another holder has no backlog")
-                if get_monotonic_s() >= deadline_s:
+                if get_monotonic_s() >= deadline_s and not conditions.is_queued():
                     if self._reply_counts[key] == reply_count:
                         raise UnavailableError(f"no reply within timeout_s={timeout_s:.3g}")
                     reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
@@ -305,6 +324,19 @@ async def _send_call(
         return await connection.call(request, timeout_s)
     finally:
         connection.send(EndTransfer(transfer_id))
+
+
+def _replace_age(request: Request[ResultT], age_s: float) -> Request[ResultT]:
+    if not isinstance(request, JudgeJobs):
+        return request
+    return cast(Request[ResultT], JudgeJobs(request.evidence, request.has_reused_prefix, age_s))
+
+
+def _withdraw_unanswered_jobs(connection: Connection, request: object, call: asyncio.Future[ResultT]) -> None:
+    """The replica's handler outlives a call that was cancelled or timed out."""
+    if isinstance(request, JudgeJobs) and (call.cancelled() or type(call.exception()) is UnavailableError):
+        for evidence in request.evidence:
+            connection.send(WithdrawJob(evidence.signed_receipt.receipt))
 
 
 def _is_witnessed(request: object) -> bool:
