@@ -217,3 +217,69 @@ The new `slow-clients` scenario fails at cf87353, where the kernel buffers all 8
 
 Found by reading, and not fixed: the refund of an unsent answer whose record a stalled store applies late is a grant. Its members
 keep their pay, and a later conviction of one refunds that job again.
+
+## Partitions, token messages and closes
+
+A model that wrote none of the changes since 066d9f5 checked them as they landed. Every run had 2 cores of a busy machine, `tiny` stand-ins and
+etcd, and ran once.
+
+| Promise | From | Checked by |
+|---|---|---|
+| P1 to P5 | The brief | `shardex faults run`; P3 to P5 also by `takeovers` |
+| An honest chain's tokens are the model's, with none repeated or missing, also across a continuation | `protocol.md` | `takeovers`, against transformers |
+| Each sent position is paid once, no other is, and each account's balance is the sum of its lookups | `credit.md` | `takeovers` |
+| A new request is answered within 10 s of its scheduler's loss | `protocol.md` | `takeovers` |
+| A gateway's loss fails only its own clients | `protocol.md` | `takeovers`, `faults` |
+| A paused scheduler that wakes serves no revoked model | `trust.md` | `takeovers` |
+| An upgrade keeps balances, models, convictions and members' blocks | The changelog | A single run, below |
+
+`takeovers` is new. It has 3 gateways, 3 models, 4 accounts and 36 members, two of which cheat. Clients send 4 requests/s, half of them streamed
+and 5% of 1,155 + 211 tokens. Before each of nine faults, every gateway opens a stream of every model. The client speaks HTTP/1.0, because
+aiohttp drops the unread events of a truncated chunked body, and a charge could then not be compared with what was sent.
+
+| Commit | With | Seed | Checks passed | Failures |
+|---|---|---|---|---|
+| 608509e | HTTP forwarding | 4200 | 36 of 39 | 10 streams of a killed scheduler underpaid; 4 members with 27 credit that no lookup showed; one 429 |
+| c1456a4 | Token messages | 4201 | 38 of 39 | 8 streams of a killed scheduler underpaid |
+| cc6578b | Closes | 4202 | 37 of 39 | One 429 after a takeover, which two checks count |
+| 8cebbe3 | Continuations | 4204 | 39 of 39 | |
+| 8160fdd | The cost model | 4205 | 37 of 39 | Two 429s after a takeover; 2 streams of a front end that was paused for 25 s paid one position too few |
+| b6c7d22 | 72fba3a, which fixes both | 4205 | 39 of 39 | |
+| 0375b83 | | 4202 | 39 of 39 | |
+
+The first three runs still excused the streams of a lost scheduler, which only continuations save. A new request was answered 1.4 to 2.9 s after its scheduler was
+killed, 4.7 to 7.7 s after it was paused for longer, and within 1 s of SIGTERM.
+
+One build had three defects, and each failed its own check. A coordinator that waits 30 s for a silent gateway answered after 12.5 s, or not at all. A scheduler that charges a
+lost front end for every generated token overcharged 8 streams. One that charges 2% of alice's requests to bob left him 2,295 credit short.
+
+These ran once, and are not part of the tool:
+
+- Eleven compound faults in place of the nine, such as a scheduler's crash without a store quorum, a second pause just after a first, a crash just after waking, and
+  the loss of two gateways. At 8cebbe3 all checks of answers and credit passed. At 0ca9bf1, two streams that lost both halves were underpaid, as `credit.md` says.
+- At 8160fdd, streams with a seed, penalties, a stop string, log probabilities, a schema, two prompts, `/v1/messages` and `/v1/responses` crossed three losses of their
+  scheduler, under a limited key. Text, tokens, usage and charge equalled those without a fault. Two fully verified streams failed at no charge, as documented. Tool calls were not covered.
+- The changelog's steps, on a co-op that 066d9f5 provisioned with two cells, three gateways, 23 members, a conviction and a revoked model. At 608509e, every balance, member and
+  lookup was unchanged, and 30 of 30 answers had the same tokens. The steps did not name 066d9f5, and their backup command lacked its arguments; both are corrected.
+
+The existing checks ran with new seeds:
+
+| Commit | Run | Result |
+|---|---|---|
+| 608509e | `shardex faults run`, 24 faults, two at once, seed 4101 | All seven checks held; 1,005 of 1,021 requests completed. |
+| cc6578b | The same with 36 faults, three at once, `medium` lengths, seed 4102 | Six held, and P3 was not tested; 461 of 479 completed. |
+| d0fc9db | Seven scenarios, from `interface` to `slow-clients`, seed 4300 | All 138 checks passed. |
+| 8160fdd | `screened-faults`, seed 4300 | 35 of 36. Requests got 429 while a replica or gateway restarted. |
+| 0375b83 | That scenario's driver, seed 4301 | 15 such [refusals](bugs/brief-stall-refuses-requests.md), against none at 066d9f5. Two answers [failed after a conviction](bugs/conviction-before-commit-fails-answer.md), which is fixed. |
+
+A first run at 0375b83 refused far more, but I had left another run's lookups on its cores, so it is not counted.
+
+### Changed tests
+
+One checker was looser for a while: the fault driver exempted the streams of a killed scheduler from its lower bound, until closes replaced that. Two tests' memory limits
+shrank with the int16 KV cache, so that they still hold the same number of jobs. The audit simulator's `late_job_count`, which is only reported, no longer starts at a skip that a span's tolerance passes;
+its bound on the window is unchanged. The cost model raised two limits because the product [got worse](bugs/slow-members-keep-more-work.md); the earlier ones are back as expected failures.
+The ledger's test against a build that repeats a write now accepts either of two checks' failures, and still requires one.
+
+A streamed tool call is no longer computed again after a conviction once its name is sent. That breaks no promise: the client gets an error instead of the closing brace, pays only for
+sent tokens, and is refunded the convicted member's share. It does turn a retry that nobody saw into a failure, which the changelog now says.

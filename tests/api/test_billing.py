@@ -337,6 +337,18 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
     assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
 
 
+async def test_answer_whose_member_is_convicted_before_its_front_end_is_ready_is_computed_again(exchange, registry):
+    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
+    attempt.members.append(member)
+    (frontend,) = exchange.server.api._scheduler._frontends.values()
+    (sink,) = frontend.sinks.values()
+    sink.is_ready.set = lambda: (setattr(member, "is_convicted", True), asyncio.Event.set(sink.is_ready))
+    attempt.emit_tokens(5)
+    (await exchange.wait_for_attempt(1)).emit_tokens(5)
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 200")
+    assert member.is_convicted and await read_net_credits(exchange, registry) == (5, 5)
+
+
 async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(monkeypatch, exchange, registry):
     monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 0)
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)

@@ -299,3 +299,14 @@ def test_frame_takes_the_most_urgent_steps_and_the_others_follow_a_hop_later():
     assert queue.get_due_s(0.1) == pytest.approx(0.16)
     assert queue.take_frame(0.16, 5, 0.06) == [0.05, 0.08]
     assert queue.get_due_s(0.1) == float("inf")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="brief-stall-refuses-requests: 2 requests get 429")
+def test_stall_within_the_first_token_deadline_refuses_nothing(simulate):
+    simulation, options = simulate(model_count=2, core_count=2.0, slowdown=3.0), {"account_id": "a", **SHORT}
+    simulation.offer_load(25, 5, **options)
+    results = [simulation.offer_request(str(index % 2), "a", max_tokens=2000) for index in range(12)]
+    for core_count, duration_s in (2.0, 1), (1e-3, 1), (2.0, 3):
+        simulation.core_count = core_count
+        results += simulation.offer_load(25, duration_s, **options)
+    assert compute_refused_share(results) == 0

@@ -268,7 +268,7 @@ async def run_stream(
 @pytest.mark.parametrize(
     ("delays_s", "step_s", "options", "expected_indices", "expected_counts"),
     [
-        pytest.param([0, 0, 0.1, 0], 0.5, {}, [2], range(12), id="busy machine"),
+        pytest.param([0, 0, 0.1, 0], 0.5, {}, [2], range(8), id="busy machine"),
         pytest.param([0.2, 0, 0, 0], 0.5, {}, [0], range(12), id="busy first member"),
         pytest.param([0, 0, 0.2, 0], 0.4, {"round_trip_s": 1e-4}, [2], range(12), id="loopback"),
         pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 40}, [2], range(60, 70), id="slack is used first"),
@@ -288,3 +288,10 @@ async def test_only_a_slow_member_is_avoided_and_only_a_stream_at_risk_fails_ove
     avoided_indices, token_count = await run_stream(model, delays_s, step_s, **options)
     assert avoided_indices == expected_indices
     assert token_count in expected_counts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-members-keep-more-work: it leaves after 10 tokens")
+@run_in_virtual_time
+async def test_stream_leaves_a_busy_first_member_within_8_tokens(model):
+    _, token_count = await run_stream(model, [0.2, 0, 0, 0], step_s=0.5)
+    assert token_count < 8

@@ -156,7 +156,7 @@ class Generation:
     async def _charge_buffered_output(self, billing: Billing) -> RequestRecord:
         """An abort before the record is sent to the store replaces it with one that charges nothing."""
         if self._find_convicted_index() is not None:
-            self._policy.abort(UnavailableError("a member was convicted while its output waited for other choices"))
+            self._policy.abort(ConvictedOutputError("a member was convicted while its output waited to be sent"))
         if not self._policy.abort_error:
             self._withdraw_record = billing.withdraw_record
             try:
