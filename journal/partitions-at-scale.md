@@ -15,7 +15,7 @@ answers this is that of [the earlier run](full-size.md), which also makes the tw
 `benchmarks.machines` ran 40 `tiny` models on 8-core AMD EPYC VMs, whose network is tunnelled on their own cores. Members are 40 ms from
 everyone, 1% cheat, and 1% leave each minute. The load is `full` (1,155 + 211 tokens), steady, from 500 accounts, over HTTPS, and
 a new model leads every 30 s. Python was a 3.11 build without profile-guided optimization. Every column is one run of 80 or 90 s, so no rate is
-sustained, and `python -m benchmarks.machines report` printed the figures. No checked answer of an honest chain was wrong, but only 19 to 61 were checked per run.
+sustained, and `python -m benchmarks.machines report` printed the figures. No checked answer of an honest chain was wrong, but only 19 to 105 were checked per run.
 
 ## Where the time goes at full size
 
@@ -81,6 +81,10 @@ The kernels alone took 185 to 225 ms there, which allows 520/s. The target of 25
 (c) The replicas' one machine lost 28% of its time to other tenants and fell behind, and full audit windows caused two thirds of the refusals. So this column says little about pacing.
 The replicas then judged three jobs per resolved check. The same co-op next served 96.8% of 110/s on time; the release's served 44.6% of 120/s.
 
+With [that fault](bugs/replica-overload-repeats-checks.md) fixed, at `679698e` and on other VMs, the replicas judged about 1.2 jobs per passed check, and the oldest check was 31 s.
+Yet only 56.7% were on time, with 15% refused and 28% late. Other tenants took 19% of the members' time, half of one machine's, and 21% of the gateways'. So the
+eighth's differences of up to 20 points are within what other tenants cause, and only its CPU times and counts show a change's own gain. Routes do not yet avoid a slow machine well enough.
+
 An earlier version of the cost model, with HTTP forwarding, had 52.6%. Before it and format 4, a co-op served 69% and then 87% of 150/s.
 
 ## Placement oscillated
@@ -106,5 +110,5 @@ I chose both, because a lasting imbalance is still corrected, as is a new gatewa
 
 - **One owner would by itself make frames large.** The old pacing began above three models per gateway, and a gateway now has about two. So chains ran unpaced, at 442 frames per request.
 - **Token messages would halve the gateways' cost.** On the VMs it stayed between 106 and 132 ms. Calmer placement and a higher rate lowered it more, so much of it is fixed.
-- **A warm-up of 20 s would do.** A stream lasts about 50 s at this delay, so its prompts arrived nearly three times as fast as the run's, and half were refused. It now takes 40 s, and 7 to 32% still miss.
+- **A warm-up of 20 s would do.** A stream lasts about 50 s at this delay, so its prompts arrived nearly three times as fast as the run's, and half were refused. It now takes 40 s, and 7 to 44% still miss.
 - **The first floor was 267 ms.** It had used the float32 cache by mistake, which makes it the release's floor.
