@@ -246,6 +246,7 @@ aiohttp drops the unread events of a truncated chunked body, and a charge could 
 | 8160fdd | The cost model | 4205 | 37 of 39 | Two 429s after a takeover; 2 streams of a front end that was paused for 25 s paid one position too few |
 | b6c7d22 | 72fba3a, which fixes both | 4205 | 39 of 39 | |
 | 0375b83 | | 4202 | 39 of 39 | |
+| f272a3b | The last fixes | 4206 | 39 of 39 | |
 
 The first three runs still excused the streams of a lost scheduler, which only continuations save. A new request was answered 1.4 to 2.9 s after its scheduler was
 killed, 4.7 to 7.7 s after it was paused for longer, and within 1 s of SIGTERM.
