@@ -337,6 +337,16 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
     assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="store-outage-fails-finished-streams: a stream's end awaits its record"
+)
+async def test_stream_that_delivered_every_token_survives_a_long_store_outage(exchange, registry):
+    async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, stream=True)):
+        with mock.patch.object(exchange.engine.writer, "get_failure_duration_s", return_value=LEDGER_TIMEOUT_S):
+            await exchange.engine._fail_stalled_requests()
+    assert b'"error"' not in await exchange.read_response()
+
+
 async def test_answer_whose_member_is_convicted_before_its_front_end_is_ready_is_computed_again(exchange, registry):
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
