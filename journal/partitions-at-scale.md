@@ -112,3 +112,17 @@ I chose both, because a lasting imbalance is still corrected, as is a new gatewa
 - **Token messages would halve the gateways' cost.** On the VMs it stayed between 106 and 132 ms. Calmer placement and a higher rate lowered it more, so much of it is fixed.
 - **A warm-up of 20 s would do.** A stream lasts about 50 s at this delay, so its prompts arrived nearly three times as fast as the run's, and half were refused. It now takes 40 s, and 7 to 44% still miss.
 - **The first floor was 267 ms.** It had used the float32 cache by mistake, which makes it the release's floor.
+
+## One machine, before the cost model
+
+The table has three alternating runs of `--steady full:50:40` on 32 vCPUs, with 8 gateways and 500 accounts. They are too short to show a sustained rate.
+The release was overloaded at this rate, which raises its cost per request.
+
+| | `066d9f5` | `8dab1bf` |
+|---|---|---|
+| On time | 63.4, 62.5, 50.7% | 100, 98.7, 98.9% |
+| CPU ms per request | 863, 846, 1,064 | 461, 444, 476 |
+| Of those, in members | 592, 605, 767 | 329, 312, 345 |
+| In gateways | 124, 121, 157 | 66, 67, 70 |
+
+The [later runs](../docs/performance.md#inference) at `0375b83` were worse, on another machine with more interference. The two commits were not run alternately, so the cost model may or may not be the cause.
