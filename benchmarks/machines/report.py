@@ -12,11 +12,13 @@ import numpy as np
 import typer
 
 from benchmarks.machines.samples import MachineSample
+from shardex.gateway.scheduler.running.first_token import Phase
 from shardex.testing.load_monitor import Sample, summarize_memory
 from shardex.testing.load_report import LoadReport
 
 SERIES_INTERVAL_S = 30
 SLOWEST_MACHINE_COUNT = 4
+PERCENTILES = (50, 90, 99, 100)
 CPU_STATES = {
     "programs": ("user", "nice"),
     "sockets, files and other system time": ("system", "irq", "softirq"),
@@ -36,6 +38,7 @@ class MachineUsage:
     name: str
     core_counts: dict[str, float]  # By CPU_STATES.
     rates: dict[str, collections.Counter]  # By role, then by counter; with "cpu" and "core_wait".
+    process_loads: dict[str, list[float]]  # By role: the cores that each node used between two samples.
 
     def get_share(self, state: str) -> float:
         return self.core_counts[state] / sum(self.core_counts.values())
@@ -45,8 +48,12 @@ def compute_usage(name: str, samples: list[MachineSample]) -> MachineUsage:
     first, last = samples[0], samples[-1]
     duration_s = last.time_s - first.time_s
     rates, previous_values = collections.defaultdict(collections.Counter), {}
-    for sample in samples:
+    process_loads = collections.defaultdict(list)
+    for previous, sample in itertools.pairwise([first, *samples]):
         for node in sample.nodes:
+            if sample is not first and (node.pid, "cpu") in previous_values:
+                cpu_s = node.cpu_s - previous_values[node.pid, "cpu"]
+                process_loads[node.role].append(cpu_s / (sample.time_s - previous.time_s))
             values = {"cpu": node.cpu_s, "core_wait": node.core_wait_s, **node.counters}
             for key, value in values.items():
                 if sample is not first:
@@ -56,7 +63,7 @@ def compute_usage(name: str, samples: list[MachineSample]) -> MachineUsage:
         state: sum(last.cpu_times_s[key] - first.cpu_times_s[key] for key in keys) / duration_s
         for state, keys in CPU_STATES.items()
     }
-    return MachineUsage(name, core_counts, dict(rates))
+    return MachineUsage(name, core_counts, dict(rates), dict(process_loads))
 
 
 def list_request_rows(reports: list[LoadReport]) -> Iterator[Row]:
@@ -124,16 +131,22 @@ def list_role_rows(usages: list[MachineUsage], served_per_s: float, limit_cpu_ms
         core_count = sum(sum(usage.core_counts.values()) for usage in usages if "member" in usage.rates)
         limit_per_s = 1000 * core_count / limit_cpu_ms
         yield "**Limit**", f"**{limit_per_s:,.0f}/s**: {core_count:.0f} member cores at {limit_cpu_ms:g} ms of kernels"
+    for role in sorted(rates):
+        loads = np.percentile([each for usage in usages for each in usage.process_loads.get(role, ())], PERCENTILES)
+        yield f"Cores of one {role} over 10 s: p50 / p90 / p99 / most", " / ".join(f"{load:.2f}" for load in loads)
     yield "Processes waiting for a core", ", ".join(f"{role} {rates[role]['core_wait']:.1f}" for role in sorted(rates))
     gateway = rates["gateway"]
     if frame_rate := gateway["hop_frames"]:
         times_ms = {phase: 1000 * gateway[f"hop_{phase}_seconds"] / frame_rate for phase in HOP_PHASES}
         yield "A frame's ms at each hop", ", ".join(f"{phase} {time_ms:.2f}" for phase, time_ms in times_ms.items())
         yield "Members' frames per request", f"{frame_rate / served_per_s:.0f}"
-    for name in ("refusals", "failovers"):
+    if request_rate := gateway["first_tokens"]:
+        times_ms = {each.value: 1000 * gateway[f"first_token_{each.value}_seconds"] / request_rate for each in Phase}
+        yield "A first token's mean ms", ", ".join(f"{phase} {time_ms:.0f}" for phase, time_ms in times_ms.items())
+    for name in ("slow_first_tokens", "refusals", "failovers"):
         causes = [(key.removeprefix(f"{name}_"), rate) for key, rate in gateway.most_common() if key.startswith(name)]
         yield (
-            f"{name.capitalize()}/s, by cause",
+            f"{name.capitalize().replace('_', ' ')}/s, by cause",
             ", ".join(f"{key} {rate:.2f}" for key, rate in causes if rate) or "none",
         )
     sizes_mb = (rates["store"][f"{name}_bytes"] / 1e6 for name in ("sent", "received"))

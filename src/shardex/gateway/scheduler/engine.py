@@ -22,6 +22,7 @@ from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Rou
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.closer import Closer
+from shardex.gateway.scheduler.running.first_token import Phase
 from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.pricing import compute_max_credit
 from shardex.gateway.streams.checkpoint import Checkpoint
@@ -156,10 +157,12 @@ class Engine:
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request, capacity = generation.request, contextlib.AsyncExitStack()
         self.unrecorded_count += 1
+        generation.first_token_timer.end_phase(Phase.DISPATCH)
         try:
             reservation = await self.writer.reserve(
                 request.account_id, compute_max_credit(request, self.auditor.charges_screens)
             )
+            generation.first_token_timer.end_phase(Phase.CREDIT)
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
                 # Admission follows the wait for credit, which it would otherwise count as the members' delay.
                 if request.is_fully_verified or request.selector:
@@ -167,6 +170,7 @@ class Engine:
                     capacity.enter_context(slots.hold_slot(request.account_id))
                 await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
+                generation.first_token_timer.end_phase(Phase.ADMISSION)
                 self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))
                 return await generation.run(billing, capacity.aclose)
         except ShardexError as error:

@@ -28,6 +28,7 @@ from shardex.gateway.scheduler.routing.prefixes import Prefix, RetainedPrefixes
 from shardex.gateway.scheduler.routing.route_queue import RETRY_INTERVAL_S, RouteQueue
 from shardex.gateway.scheduler.routing.router import Route, RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.gateway.scheduler.running.first_token import FirstTokenTotals
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
@@ -61,6 +62,7 @@ class Chains:
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
         self._route_timed_out_at_s: dict[str, float] = {}  # By manifest ID.
         self.failover_count = 0
+        self.first_token_totals = FirstTokenTotals(node.metrics)
         self._hop_totals = HopTimes()
         self.trust = node.trust
         self.get_member = directory.get_member

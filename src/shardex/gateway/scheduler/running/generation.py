@@ -28,6 +28,7 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.gateway.scheduler.running.chains import Chains
+from shardex.gateway.scheduler.running.first_token import FirstTokenTimer, Phase
 from shardex.gateway.scheduler.running.policy import (
     FAILOVER_RECORD_DELAY_S,
     INTERIM_RECORD_INTERVAL_S,
@@ -59,6 +60,8 @@ class Generation:
     def __init__(self, request: GenerationRequest, model: Model, chains: Chains, sink: OutputSink) -> None:
         self.request = request
         self.token_ids = list(request.continuation.token_ids if request.continuation else ())
+        self.first_token_timer = FirstTokenTimer(request.arrived_at_s)
+        self._is_first_token_timed = request.continuation is not None
         self._confirmed_count = 0  # The leading tokens that are the replicas' own, after a mismatch.
         self._mismatch_count = 0
         # Added to the replicas' share. It doubles with each use, because each attempt generates all remaining tokens.
@@ -178,6 +181,7 @@ class Generation:
             if policy.error:
                 logger.debug("request_id=%s fails over: %s", self.request.request_id, policy.error)
                 self._chains.failover_count += 1
+                self.first_token_timer.end_phase(Phase.FAILED_ATTEMPTS)
                 if not policy.failure_count:
                     self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
             await self._wait_for_recomputation()
@@ -236,6 +240,7 @@ class Generation:
             self._select_token if self.request.selector else None,
             lambda: policy.abort_error is not None,
         )
+        self.first_token_timer.end_phase(Phase.ROUTE)
         reservation_timer = self._schedule_reservation(attempt)
         if policy.abort_error:
             attempt.end(policy.abort_error)
@@ -311,8 +316,15 @@ class Generation:
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
         if attempt.is_first_token:
+            self._record_first_token_time()
             self._sink.start_attempt(attempt.ticket)
         return self._sink.add_token(token_id, attempt.edge_digests)
+
+    def _record_first_token_time(self) -> None:
+        if not self._is_first_token_timed:
+            self._is_first_token_timed = True
+            self.first_token_timer.end_phase(Phase.CHAIN)
+            self._chains.first_token_totals.add_request(self.first_token_timer)
 
     async def _select_token(self, attempt: Attempt, row: bytes, latency_s: float) -> int:
         # Admission must not count the wait for a replica or a mask.
