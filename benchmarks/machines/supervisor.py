@@ -1,6 +1,8 @@
 """Runs one machine's nodes, makes members leave and return, and restarts the nodes that were killed."""
 
 import asyncio
+import multiprocessing
+import os
 import random
 import time
 from pathlib import Path
@@ -28,6 +30,7 @@ from shardex.testing.faults.observer import ObservedNode, find_node_process, obs
 from shardex.trust.identity import SERVICE_ROLES, Role
 
 ABSENCE_S = 30.0
+TIME_SLICE_S = 0.005
 KILL_MARKER_NAME = "killed"  # Distinguishes a fault from a node that exited by itself.
 
 
@@ -125,3 +128,28 @@ def kill_nodes(
         process.kill()
         (directory / KILL_MARKER_NAME).touch()
         print(f"Killed {directory.name} at {time.time():.1f}")
+
+
+def slow_machine(duration_s: float, factor: int = 3) -> None:
+    """Take all but one FACTOR-th of every core's time from this machine's other programs, as another tenant would.
+
+    It needs root, for the real-time priority.
+    """
+    end_s = time.monotonic() + duration_s
+
+    def occupy_core(core: int) -> None:
+        os.sched_setaffinity(0, {core})
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        while (started_at_s := time.monotonic()) < end_s:
+            while time.monotonic() < started_at_s + (factor - 1) * TIME_SLICE_S:
+                pass
+            time.sleep(TIME_SLICE_S)
+
+    context = multiprocessing.get_context("fork")
+    processes = [context.Process(target=occupy_core, args=(core,)) for core in os.sched_getaffinity(0)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    if any(process.exitcode for process in processes):
+        raise typer.Exit(1)
