@@ -27,6 +27,7 @@ class FakeJob(Job):
             ticket_id=b"",
             prompt_token_count=len(prompt),
             max_token_count=10**6,
+            reserved_token_count=10**6,
             cached_token_count=0,
             sampling="sampling",
             first_token_timeout_s=timeout_s,

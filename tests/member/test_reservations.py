@@ -8,10 +8,10 @@ import pytest
 
 from shardex.chain.frames import create_frame
 from shardex.chain.layout import ChainLayout
-from shardex.chain.messages import FailureCause, JobFailed, Step
+from shardex.chain.messages import ExtendJob, FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier, seal_ticket
-from shardex.errors import UnavailableError
+from shardex.errors import InvalidInputError, OverloadedError, UnavailableError
 from shardex.member import forwarding, runner
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
@@ -49,12 +49,12 @@ class SecondMember:
         self.row = blocks[0].replay([JobInput(bytes(4), 1, Sampling())])[0]
         self.sequence = 0
 
-    def start_job(self, prompt_token_count, max_token_count, max_rejected_count=0):
+    def start_job(self, prompt_token_count, max_token_count, **options):
         """Send the whole prompt at once. Return the job, or None if it was refused."""
         self.sequence += 1
         ticket_id, counts = bytes([self.sequence]), (prompt_token_count, max_token_count)
         route = ["first", "member"], [self.sequence] * 2, [True] * 3
-        ticket = Ticket(ticket_id, "model", *counts, Sampling(), *route, max_rejected_count=max_rejected_count)
+        ticket = Ticket(ticket_id, "model", *counts, Sampling(), *route, **options)
         sealed, _ = seal_ticket(ticket, "gateway", [SESSION_KEY] * 2)
         step_count = self.layout.prefill_step_token_count
         steps = [
@@ -63,6 +63,18 @@ class SecondMember:
         ]
         self.runner._handle_frame(self.gateway, create_frame(1, steps))
         return self.runner.jobs.get(ticket_id)
+
+    async def run_position(self, job):
+        step = Step(job.ticket.ticket_id, job.received_count, self.row)
+        self.runner._handle_frame(self.gateway, create_frame(1, [step]))
+        await compute_prompt(job)
+
+    def extend_job(self, job, token_count, gateway=None):
+        return self.runner._extend_job(gateway or self.gateway, ExtendJob(job.ticket.ticket_id, token_count))
+
+    def list_failure_causes(self):
+        messages = [call.args[0] for call in self.gateway.send.call_args_list]
+        return [message.cause for message in messages if isinstance(message, JobFailed)]
 
 
 @pytest.fixture
@@ -101,6 +113,38 @@ async def test_waiting_rows_and_cache_stay_within_the_reservation(create_member,
     assert member.runner.reserved_bytes == member.layout.compute_job_size(1, token_count + 1, 1).memory_bytes
 
 
+@pytest.mark.parametrize("is_regular", [False, True])
+async def test_job_runs_only_the_positions_that_its_gateway_has_reserved(create_member, is_regular):
+    member = create_member()
+    if not is_regular:
+        member.runner._batcher.run_frame = lambda *_: False
+    await compute_prompt(job := member.start_job(3, 8000, unreserved_token_count=7997))
+    assert member.runner.reserved_bytes == member.layout.compute_job_size(1, 3, 3).memory_bytes
+    with pytest.raises(UnavailableError, match="no job"):
+        await member.extend_job(job, 200, gateway=mock.Mock())
+    with pytest.raises(InvalidInputError, match="token_count=8001"):
+        await member.extend_job(job, 8001)
+    await member.extend_job(job, 200)
+    assert member.runner.reserved_bytes == member.layout.compute_job_size(1, 200, 3).memory_bytes
+    while job.is_running:
+        member.runner._batcher._frame_ended_at_s = 0.0
+        await member.run_position(job)
+    assert (job.computed_count, member.list_failure_causes()) == (200, [FailureCause.INPUT])
+    member.spool.release_ticket(job.ticket.ticket_id)
+    member.spool.close_segment()
+    assert (member.runner.reserved_bytes, member.spool.used_bytes) == (0, 0)
+
+
+@pytest.mark.parametrize("resource", ["memory", "spool"])
+async def test_extension_beyond_a_limit_ends_the_job(create_member, resource):
+    member = create_member(1 << (20 if resource == "spool" else 30))
+    member.runner.get_memory_limit_bytes = lambda: 1 << (20 if resource == "memory" else 30)
+    job = member.start_job(3, 8000, unreserved_token_count=7900)
+    with pytest.raises(OverloadedError, match=resource):
+        await member.extend_job(job, 8000)
+    assert (member.list_failure_causes(), member.runner.reserved_bytes) == ([FailureCause.FULL], 0)
+
+
 async def test_computed_rows_of_a_queued_prompt_leave_the_heap(create_member, monkeypatch):
     member = create_member()
     monkeypatch.setattr(forwarding, "_MAX_UNTRIMMED_BYTES", 256 * len(member.row))
@@ -119,8 +163,7 @@ async def test_drafts_leave_room_for_every_job_that_fits(create_member, model, h
         if has_output:
             await compute_prompt(job)
     assert member.start_job(1, 1000, max_rejected_count=1500) is None
-    messages = [call.args[0] for call in member.gateway.send.call_args_list]
-    assert [message.cause for message in messages if isinstance(message, JobFailed)] == [FailureCause.FULL]
+    assert member.list_failure_causes() == [FailureCause.FULL]
     for job in list(member.runner.jobs.values()):
         job.end()
         member.spool.release_ticket(job.ticket.ticket_id)

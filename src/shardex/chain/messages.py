@@ -41,7 +41,7 @@ class FailureCause(enum.IntEnum):
     BUSY = 0  # The member lacks the block or a trust lease, or is stopping.
     LINK = 1  # A direct edge of the job broke.
     INPUT = 2  # The member refused its input.
-    FULL = 3  # The member cannot reserve the memory or the spool space for a new job.
+    FULL = 3  # The member cannot reserve the memory or the spool space for a job's next positions.
     NO_PREFIX = 4  # The member no longer holds the prefix that the job extends.
 
 
@@ -59,6 +59,13 @@ class StartJob(Request[None]):
     ticket_id: TicketId
     block_index: Count
     ticket: SealedTicket
+
+
+class ExtendJob(Request[None]):
+    """Gateway to member: reserve and accept a job's first `token_count` positions. A JobFailed precedes a refusal."""
+
+    ticket_id: TicketId
+    token_count: Count
 
 
 class EndJob(Message):

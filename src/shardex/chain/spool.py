@@ -109,6 +109,12 @@ class Spool:
         if size_bytes >= MIN_PRIVATE_RESERVATION_BYTES:
             self._private_ids.add(ticket_id)
 
+    def extend_reservation(self, ticket_id: bytes, size_bytes: int) -> None:
+        """Raise like `reserve`."""
+        self._require_room(size_bytes)
+        self._entries[ticket_id].reserved_bytes += size_bytes
+        self.used_bytes += size_bytes
+
     def reduce_reservation(self, ticket_id: bytes, size_bytes: int) -> None:
         self._entries[ticket_id].reserved_bytes -= size_bytes
         self.used_bytes -= size_bytes

@@ -47,6 +47,12 @@ class Ticket(Struct, frozen=True, array_like=True):
     first_token_timeout_s: float = 0.0  # From the job's start. Members run the prompt with the earliest deadline.
     max_decode_wait_s: float = 0.0  # How long a member may compute prompts while a decode step of this job waits.
     prefix_digests: tuple[bytes, ...] = ()  # Of a resumed ticket: the last ones of `prefix_ticket_id`, by edge index.
+    # The job starts with a reservation for this many positions fewer than `max_token_count`; see `ExtendJob`.
+    unreserved_token_count: int = 0
+
+    @property
+    def reserved_token_count(self) -> int:
+        return self.max_token_count - self.unreserved_token_count
 
     @property
     def is_resumed(self) -> bool:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, TAG_SIZE_BYTES, compute_tag
-from shardex.chain.layout import ChainLayout
+from shardex.chain.layout import ChainLayout, JobSize
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket
 from shardex.errors import InvalidInputError, VerificationError
@@ -65,6 +65,7 @@ class Job:
         self.running_step = _NO_STEP
         self.row_size_bytes = loaded.layout.row_sizes_bytes[loaded.block_index]  # Of the input.
         self.prompt_token_count, self.max_token_count = ticket.prompt_token_count, ticket.max_token_count
+        self.reserved_count = ticket.reserved_token_count  # No later position is accepted.
         self.branch = 0
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
@@ -83,13 +84,17 @@ class Job:
     def is_running(self) -> bool:
         return self.cache is not None
 
+    def compute_size(self, token_count: int) -> JobSize:
+        ticket, (_, block_index, _, layout) = self.ticket, self.loaded
+        return layout.compute_job_size(block_index, token_count, ticket.prompt_token_count, ticket.max_rejected_count)
+
     def accept_step(self, step: Step, is_admissible: bool = False) -> None:
         """Queue `step`, or raise InvalidInputError. `is_admissible` says that its rows have passed that check."""
         position = self.received_count
         token_count = len(step.payload) // self.row_size_bytes
         limit = self.prompt_token_count - position
         if limit <= 0:
-            limit = position < self.max_token_count and not self.is_restoring
+            limit = position < self.reserved_count and not self.is_restoring
         if step.position != position or not 0 < token_count <= limit:
             raise InvalidInputError(
                 f"step has position={step.position} and token_count={token_count}; "

@@ -9,13 +9,15 @@ import asyncio
 import collections
 import contextlib
 import logging
+import operator
 from typing import NamedTuple
 
 from shardex.chain.frames import Frame, check_columns, has_whole_rows, list_steps
 from shardex.chain.hop_times import export_hop_times
-from shardex.chain.layout import BlockKey, JobSize
+from shardex.chain.layout import BlockKey
 from shardex.chain.messages import (
     EndJob,
+    ExtendJob,
     FailureCause,
     JobFailed,
     JobProgress,
@@ -74,7 +76,7 @@ class JobRunner:
         self.jobs: dict[bytes, Job] = {}  # The running ones, by ticket ID.
         self.scheduler_id = ""  # The gateway of the latest epoch. Only its tickets start jobs.
         self.job_count = 0
-        self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
+        self.reserved_bytes = 0  # The memory of the running jobs at their reserved positions.
         self.weight_bytes = 0  # Of the blocks that are in memory or are being loaded.
         self.prefixes = Prefixes(spool, behavior)
         self._node = node
@@ -94,6 +96,7 @@ class JobRunner:
         node.endpoint.on_message(EndJob, self._handle_end, Role.GATEWAY)
         node.endpoint.on_message(ReleaseJobs, self._handle_release, Role.GATEWAY)
         node.endpoint.on_request(StartJob, self._handle_start, Role.GATEWAY)
+        node.endpoint.on_request(ExtendJob, self._extend_job, Role.GATEWAY)
         node.endpoint.on_request(PreparePrefix, self._prepare_prefix, Role.GATEWAY)
         node.endpoint.on_request(QueryProgress, self._report_progress, Role.GATEWAY)
 
@@ -279,28 +282,52 @@ class JobRunner:
             raise VerificationError(f"the ticket does not give edge_index={index} to the sender")
 
     def _reserve_resources(self, job: Job) -> None:
-        """Reserve all that the job can need, so that it never fails for lack of it after its first token."""
-        ticket, limit_bytes = job.ticket, self.get_memory_limit_bytes()
-        size_bytes, spool_size_bytes = _compute_job_size(job)
-        if self.reserved_bytes + size_bytes > limit_bytes:
-            raise OverloadedError(
-                f"the job needs {size_bytes} bytes for {ticket.max_token_count} positions, "
-                f"and {self.reserved_bytes} of max_job_memory_bytes={limit_bytes} are reserved"
-            )
-        if self.prefixes.size_bytes:
-            free_bytes = limit_bytes - self.reserved_bytes - size_bytes
-            self.prefixes.make_room(free_bytes, spool_size_bytes, ticket.prefix_ticket_id)
+        """Reserve all that the job can need until the gateway extends it."""
+        size_bytes, spool_size_bytes = job.compute_size(job.reserved_count)
+        self._make_room(size_bytes, spool_size_bytes, job.ticket.prefix_ticket_id)
         if isinstance(job, SpeculativeJob) and not self._spool.has_room(spool_size_bytes):
             spool_size_bytes -= job.stop_drafts()
         self._reclaim_draft_space(spool_size_bytes)
-        self._spool.reserve(ticket.ticket_id, spool_size_bytes)
+        self._spool.reserve(job.ticket.ticket_id, spool_size_bytes)
         self.reserved_bytes += size_bytes
+
+    async def _extend_job(self, gateway: Connection, request: ExtendJob) -> None:
+        job, token_count = self.jobs.get(request.ticket_id), request.token_count
+        if job is None or job.gateway is not gateway:
+            raise UnavailableError(f"no job with ticket_id={request.ticket_id.hex()} runs for this gateway")
+        if not job.reserved_count <= token_count <= job.max_token_count:
+            raise InvalidInputError(
+                f"token_count={token_count} is not in [{job.reserved_count}, {job.max_token_count}]"
+            )
+        size_bytes, spool_size_bytes = map(
+            operator.sub, job.compute_size(token_count), job.compute_size(job.reserved_count)
+        )
+        try:
+            self._make_room(size_bytes, spool_size_bytes)
+            self._reclaim_draft_space(spool_size_bytes)
+            self._spool.extend_reservation(request.ticket_id, spool_size_bytes)
+        except OverloadedError as error:
+            job.fail(FailureCause.FULL, str(error))
+            raise
+        self.reserved_bytes += size_bytes
+        job.reserved_count = token_count
+
+    def _make_room(self, size_bytes: int, spool_size_bytes: int, kept_ticket_id: bytes = b"") -> None:
+        """Evict prefixes for a reservation, or raise OverloadedError if the running jobs leave it too little memory."""
+        limit_bytes = self.get_memory_limit_bytes()
+        if (free_bytes := limit_bytes - self.reserved_bytes - size_bytes) < 0:
+            raise OverloadedError(
+                f"the job needs {size_bytes} more bytes, "
+                f"and {self.reserved_bytes} of max_job_memory_bytes={limit_bytes} are reserved"
+            )
+        if self.prefixes.size_bytes:
+            self.prefixes.make_room(free_bytes, spool_size_bytes, kept_ticket_id)
 
     def _remove_job(self, job: Job, cache: KvCache) -> None:
         ticket_id = job.ticket.ticket_id
         del self.jobs[ticket_id]
         self._batcher.remove_job(job)
-        self.reserved_bytes -= _compute_job_size(job).memory_bytes
+        self.reserved_bytes -= job.compute_size(job.reserved_count).memory_bytes
         self._spool.end_ticket(ticket_id)
         if job.ticket.is_retained and job.computed_count >= job.ticket.prompt_token_count:
             self.prefixes.retain_job(job, cache)
@@ -341,7 +368,7 @@ def _is_regular(jobs: list[Job], frame: Frame) -> bool:
     if len(set(jobs)) != len(frame.positions) or loaded.layout.has_experts:
         return False
     for job, position, size_bytes in zip(jobs, frame.positions, frame.sizes_bytes, strict=True):
-        is_token = size_bytes == row_size_bytes and position >= job.prompt_token_count
+        is_token = size_bytes == row_size_bytes and job.prompt_token_count <= position < job.reserved_count
         if not (
             (is_token or (position == 0 and size_bytes == job.prompt_token_count * row_size_bytes))
             and position == job.received_count == job.computed_count
@@ -351,10 +378,3 @@ def _is_regular(jobs: list[Job], frame: Frame) -> bool:
         ):
             return False
     return True
-
-
-def _compute_job_size(job: Job) -> JobSize:
-    ticket, (_, block_index, _, layout) = job.ticket, job.loaded
-    return layout.compute_job_size(
-        block_index, ticket.max_token_count, ticket.prompt_token_count, ticket.max_rejected_count
-    )

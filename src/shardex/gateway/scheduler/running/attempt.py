@@ -14,7 +14,7 @@ from blake3 import blake3
 from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
 from shardex.chain.frames import Frame, FrameOutbox, has_whole_rows, is_cheap_prompt
-from shardex.chain.messages import FailureCause, JobFailed, StartJob, Step
+from shardex.chain.messages import ExtendJob, FailureCause, JobFailed, StartJob, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
 from shardex.clock import get_monotonic_s
@@ -41,11 +41,16 @@ class EdgeCopies:
         self._witnessed_indices = witnessed_indices
         self._buffers = {index: FileBuffer(spool.directory) for index in (0, model.layout.block_count)}
         if witnessed_indices:
-            token_count = ticket.max_token_count + ticket.max_rejected_count
+            token_count = ticket.reserved_token_count + ticket.max_rejected_count
             sizes_bytes = (self._get_size_bytes(index, token_count) for index in witnessed_indices)
             spool.reserve(ticket.ticket_id, sum(sizes_bytes))
             loop = asyncio.get_running_loop()
             weakref.finalize(self, _release_ticket, loop, spool, ticket.ticket_id)
+
+    def extend_reservation(self, row_count: int) -> None:
+        if self._witnessed_indices:
+            row_size_bytes = sum(self._layout.row_sizes_bytes[index] for index in self._witnessed_indices)
+            self._spool.extend_reservation(self._ticket.ticket_id, row_count * row_size_bytes)
 
     def append_payload(self, edge_index: int, payload: bytes) -> None:
         if edge_index in self._buffers:
@@ -103,6 +108,9 @@ class Attempt:
         self.issued_at_s = 0.0  # When the step that leads to the next token was sent; inf while it waits.
         # Called when steps for the first block are ready. A replacement may delay `send_steps`, to form a batch.
         self.on_ready: Callable[[Attempt], None] = Attempt.send_steps
+        self.reserved_count = ticket.reserved_token_count  # Positions that the members have reserved.
+        # Called once all of those are committed. The attempt then waits for `extend_jobs`, or for its end.
+        self.on_pause: Callable[[Attempt], None] = lambda attempt: attempt.end(None)
         self.branch = 0
         self.edge_digests = b""  # Of the committed positions, concatenated.
         # A block whose inadmissible output ended the attempt, and the positions up to that output.
@@ -157,6 +165,26 @@ class Attempt:
             for block_index, member in enumerate(self.members)
         ]
         return not any(await asyncio.gather(*calls, return_exceptions=True)) and not self.ended.done()
+
+    async def extend_jobs(self, token_count: int) -> None:
+        """Continue a paused attempt once every member has reserved `token_count` positions, or else end it."""
+        try:
+            self._copies.extend_reservation(token_count - self.reserved_count)
+        except OverloadedError as error:
+            self.end(error)
+            return
+        request = ExtendJob(self.ticket.ticket_id, token_count)
+        await asyncio.gather(*(self._extend_job(index, request) for index in range(len(self.members))))
+        if not self.ended.done():
+            self.reserved_count = token_count
+            self._continue_after(self._paused_token_bytes)
+
+    async def _extend_job(self, block_index: int, request: ExtendJob) -> None:
+        try:
+            await self.members[block_index].call(request, _START_TIMEOUT_S)
+        except ShardexError as error:
+            failure = JobFailed(request.ticket_id, FailureCause.BUSY, str(error))
+            self.handle_failure(self.ticket.member_ids[block_index], failure)
 
     @property
     def is_first_token(self) -> bool:
@@ -340,8 +368,12 @@ class Attempt:
 
     def _release_token(self, token_id: int, row: bytes) -> None:
         """`row` ends in `token_id`."""
-        if self._handle_token(self, token_id) and self.committed_count < self.ticket.max_token_count:
+        is_continued = self._handle_token(self, token_id)
+        if is_continued and self.committed_count < self.reserved_count:
             self._continue_after(row[-TOKEN_SIZE_BYTES:])
+        elif is_continued and self.committed_count < self.ticket.max_token_count:
+            self._paused_token_bytes, self.issued_at_s = row[-TOKEN_SIZE_BYTES:], math.inf
+            self.on_pause(self)
         else:
             for member in self.members:
                 member.failures.clear_failures()

@@ -76,7 +76,7 @@ class SpeculativeAttempt(Attempt):
     def _issue_drafts(self) -> None:
         ticket = self.ticket
         max_draft_count = min(MAX_UNCOMMITTED_COUNT - 1, ticket.max_rejected_count - self._rejected_count)
-        stop_count = min(ticket.max_token_count, self.committed_count + 1 + max_draft_count)
+        stop_count = min(self.reserved_count, self.committed_count + 1 + max_draft_count)
         while self.issued_count < stop_count and not (self._stops_drafts or self.ended.done()):
             token_id = self._drafter.take_draft(self._job_count, self._issue_drafts)
             if token_id is None:
