@@ -211,6 +211,7 @@ class Node:
     async def _open_registry(self, resources: contextlib.AsyncExitStack) -> None:
         from shardex.node.store_access import open_node_store  # Members never load a store client.
         from shardex.registry.registry import Registry
+        from shardex.store import traffic
         from shardex.store.backup import require_complete_restore
         from shardex.store.versions import upgrade_store
 
@@ -218,6 +219,12 @@ class Node:
             raise InvalidInputError(f"role={self.config.role} cannot be outbound_only")
         self.store = open_node_store(self.config, self.data_directory)
         resources.push_async_callback(self.store.close)
+        for name, description, counts in (
+            ("store_messages_total", "Responses and watch messages from etcd's nodes.", traffic.message_counts),
+            ("store_keys_total", "Their ranges, written keys or events.", traffic.key_counts),
+            ("store_received_bytes_total", "Their size.", traffic.received_bytes),
+        ):
+            self.metrics.add_labelled_counter(name, description, ("operation", "prefix"), counts)
         await retry_until_available(lambda: require_complete_restore(self.store))
         await retry_until_available(lambda: upgrade_store(self.store))
         self.registry = Registry(self.store)

@@ -24,7 +24,7 @@ import grpc
 from aetcd import rpc
 
 from shardex.errors import UnavailableError, VerificationError
-from shardex.store import checksums
+from shardex.store import checksums, traffic
 from shardex.store.checksums import (
     LegacyChecksums,
     add_checksum,
@@ -370,6 +370,7 @@ class EtcdStore:
         """Return the response, or the text of the error."""
         try:
             response = await self._stubs[index].Txn(request, timeout=timeout_s, metadata=REQUIRE_LEADER)
+            _record_call(request, response)
             await self._verify_response(index, request, response, timeout_s)
             return response
         except VerificationError as error:
@@ -411,6 +412,8 @@ async def _watch_node(channel: Any, requests: list[Any]) -> NodeWatch:
                 async for response in call:
                     if response.canceled:  # The watch fell behind a compaction.
                         break
+                    if events := response.events:
+                        traffic.record_message("watch", events[0].kv.key, len(events), response.ByteSize())
                     created_count += response.created
                     if response.created and created_count == len(requests):
                         interval_count = 1
@@ -423,6 +426,15 @@ async def _watch_node(channel: Any, requests: list[Any]) -> NodeWatch:
             yield False
             await asyncio.sleep(_WATCH_RETRY_DELAY_S)
         interval_count = min(2 * interval_count, _MAX_WATCH_RETRY_INTERVAL_COUNT)
+
+
+def _record_call(request: Any, response: Any) -> None:
+    if request.compare:
+        operations = request.success[0].request_txn.success
+        key = operations[0].request_put.key or operations[0].request_delete_range.key
+        traffic.record_message("write", key, len(operations), response.ByteSize())
+    else:
+        traffic.record_message("read", request.success[0].request_range.key, len(request.success), response.ByteSize())
 
 
 def _create_range_operation(selector: Selector, revision: int) -> Any:
