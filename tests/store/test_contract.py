@@ -36,14 +36,14 @@ async def test_failed_condition_prevents_every_write(store):
     assert await read_keys(store, "", is_prefix=True) == ["a", "c"]
 
 
-async def test_etcd_watch_yields_each_transactions_puts_under_a_prefix(etcd_store):
-    first_revision = await etcd_store.transact({}, {"p/a": b"1", "p/b": b"1"})
+async def test_etcd_watch_yields_each_transactions_changes_under_a_prefix(etcd_store):
+    await etcd_store.transact({}, {"p/a": b"1", "p/b": b"1"})
     async with asyncio.timeout(60), contextlib.aclosing(etcd_store.watch_prefixes(["p/"])) as writes:
         assert await anext(writes) is None
         revision = await etcd_store.transact({}, {"p/a": b"2", "p/c": b"3", "q": b"4"}, ["p/b"])
-        puts, previous_revisions = await anext(writes)
+        puts, put_counts, deleted_keys = await anext(writes)
     assert puts == (revision, {"p/a": Entry(b"2", revision), "p/c": Entry(b"3", revision)})
-    assert previous_revisions == {"p/a": first_revision, "p/c": 0}
+    assert (put_counts, deleted_keys) == ({"p/a": 2, "p/c": 1}, ["p/b"])
 
 
 async def test_recreated_key_has_a_new_revision(store):

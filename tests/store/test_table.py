@@ -22,6 +22,7 @@ class RecordingStore:
     def __init__(self, store):
         self.store = store
         self.entry_counts = []
+        self.watch_delay_s = 0
         self.has_read = asyncio.Event()
         self.may_return = asyncio.Event()
         self.may_return.set()
@@ -155,6 +156,7 @@ async def start_mirror(monkeypatch):
         async def watch_prefixes(prefixes):
             async for write in store.watch_prefixes(prefixes):
                 if not write or "table/rows/omitted" not in write.puts.entries:
+                    await asyncio.sleep(recording_store.watch_delay_s)
                     yield write
 
         recording_store.watch_prefixes = watch_prefixes
@@ -169,6 +171,36 @@ async def start_mirror(monkeypatch):
         assert task.cancel(), task.exception()
 
 
+async def wait_for_watch(mirror):
+    """A mirror learns the marker's put count from its first watched write, and reads that one."""
+    await Table(mirror.store.store, "table", int).put("first", 1)
+    await wait_until(lambda: mirror.rows["first"] == 1)
+    mirror.store.entry_counts.clear()
+
+
+async def test_refresh_of_a_busy_watched_table_reads_no_row(etcd_store, start_mirror, monkeypatch):
+    monkeypatch.setattr(table_module, "MAX_WATCH_DELAY_S", 60)
+    mirror, writer = await start_mirror(etcd_store), Table(etcd_store, "table", int)
+    await wait_for_watch(mirror)
+    for value in range(20):
+        mirror.store.watch_delay_s = 0.02
+        await writer.write({str(value): value}, [str(value - 1)])
+        await (mirror.refresh() if value % 2 else refresh_tables(mirror.store, [mirror]))
+        assert mirror.rows == {"first": 1, str(value): value}
+    assert len(mirror.store.entry_counts) == 20 and max(mirror.store.entry_counts) == 1
+
+
+async def test_refresh_does_not_rely_on_a_stalled_watch(etcd_store, start_mirror):
+    mirror = await start_mirror(etcd_store)
+    await wait_for_watch(mirror)
+    await Table(etcd_store, "table", int).put("second", 2)
+    await wait_until(lambda: "second" in mirror.rows)
+    mirror.store.watch_delay_s = 3600
+    await Table(etcd_store, "table", int).write({"revoked": 1}, ["second"])
+    await mirror.refresh()
+    assert mirror.rows == {"first": 1, "revoked": 1}
+
+
 async def test_mirror_follows_puts_and_deletions(store, start_mirror):
     mirror, writer = await start_mirror(store), Table(store, "table", int)
     await writer.put("second", 1)
@@ -179,7 +211,7 @@ async def test_mirror_follows_puts_and_deletions(store, start_mirror):
 
 async def test_watched_mirror_reads_nothing_and_allows_a_mirror_condition(etcd_store, start_mirror):
     mirror = await start_mirror(etcd_store)
-    mirror.store.entry_counts.clear()
+    await wait_for_watch(mirror)
     for value in range(5):
         await Table(etcd_store, "table", int).put("key", value)
     await wait_until(lambda: mirror.rows.get("key") == 4)
@@ -192,6 +224,7 @@ async def test_watched_mirror_reads_nothing_and_allows_a_mirror_condition(etcd_s
 @pytest.mark.parametrize("has_later_write", [False, True])
 async def test_mirror_recovers_a_write_that_the_watch_omits(etcd_store, start_mirror, has_later_write):
     mirror = await start_mirror(etcd_store, 3600 if has_later_write else 0.1)
+    await wait_for_watch(mirror)
     await Table(etcd_store, "table", int).put("omitted", 1)
     if has_later_write:
         await Table(etcd_store, "table", int).put("later", 2)

@@ -452,10 +452,8 @@ def _create_range_operation(selector: Selector, revision: int) -> Any:
 
 def _create_watch_request(prefix: str) -> Any:
     start_key, end_key = get_key_range(Selector(prefix, is_prefix=True))
-    request = rpc.WatchCreateRequest(
-        key=start_key.encode(), range_end=end_key.encode(), prev_kv=True, filters=[rpc.WatchCreateRequest.NODELETE]
-    )
-    return rpc.WatchRequest(create_request=request)
+    # `prev_kv` would cost etcd a read for each event and each watcher.
+    return rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=start_key.encode(), range_end=end_key.encode()))
 
 
 def _decode_entry(pair: Any) -> Entry:
@@ -468,10 +466,14 @@ def _decode_outcome(response: Any) -> Entry:
 
 def _decode_write(revision: int, events: list[Any]) -> Write | None:
     """Return None, which makes the caller read, unless every value has a correct checksum."""
-    if not all(has_marker(event.kv.value) and is_pair_intact(event.kv, LegacyChecksums()) for event in events):
+    pairs = [event.kv for event in events if event.type == rpc.Event.PUT]
+    if not all(has_marker(pair.value) and is_pair_intact(pair, LegacyChecksums()) for pair in pairs):
         return None
-    entries = {event.kv.key.decode(): _decode_entry(event.kv) for event in events}
-    return Write(Snapshot(revision, entries), {event.kv.key.decode(): event.prev_kv.mod_revision for event in events})
+    return Write(
+        Snapshot(revision, {pair.key.decode(): _decode_entry(pair) for pair in pairs}),
+        {pair.key.decode(): pair.version for pair in pairs},
+        [event.kv.key.decode(errors="replace") for event in events if event.type == rpc.Event.DELETE],
+    )
 
 
 def create_put_operation(key: bytes, value: bytes) -> Any:

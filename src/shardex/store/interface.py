@@ -45,10 +45,11 @@ class Export(NamedTuple):
 
 
 class Write(NamedTuple):
-    """The puts of one transaction under one prefix."""
+    """The changes of one transaction under one prefix."""
 
     puts: Snapshot
-    previous_revisions: dict[str, int]  # Of each key in `puts`; 0 if it was absent, or if that is unknown.
+    put_counts: dict[str, int]  # For each key in `puts`, the number of its puts since its creation, with this one.
+    deleted_keys: list[str]
 
 
 class Store(Protocol):

@@ -1,20 +1,39 @@
-"""Typed rows on a store, with a local mirror."""
+"""Typed rows on a store, with a local mirror.
+
+Every write to a table also puts its marker key. The rules of a mirror:
+
+- It applies a watched write only if the marker's put count proves that the watch omitted none. So no promise relies
+  on the watch.
+- A refresh reads the marker, and waits briefly for the watch to deliver that write. Only otherwise does it read the
+  rows, for which etcd scans the whole table. On a busy table, some write is nearly always on its way.
+"""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.store.interface import ROLLBACK_KEY, Entry, Selector, Snapshot, Store, Write, split_into_batches
+from shardex.store.interface import (
+    BATCH_KEY_COUNT,
+    ROLLBACK_KEY,
+    Entry,
+    Selector,
+    Snapshot,
+    Store,
+    Write,
+    split_into_batches,
+)
 from shardex.tasks import run_periodically, run_together, wait_for_event
 
 RowT = TypeVar("RowT")
 
 MAX_UPDATE_ATTEMPT_COUNT = 100
 MIN_REFRESH_INTERVAL_S = 0.2
-MAX_REFRESH_INTERVAL_S = 2.0  # Bounds a mirror's age when the store's watch misses a write.
+MAX_REFRESH_INTERVAL_S = 1.5
+MAX_WATCH_DELAY_S = 0.5  # These two bound a mirror's age when the store's watch misses a write.
 
 
 class Transaction:
@@ -64,7 +83,11 @@ class Table(Generic[RowT]):
         self._write_marker_revision = 0
         self._rollback: Entry | None = None  # Of ROLLBACK_KEY, at the last refresh.
         self._listeners: list[Callable[[str, RowT | None], None]] = []
+        self._watched_marker = (0, 0)  # The revision and the marker's put count of the latest watched write.
+        self._is_watched = False  # Whether the mirror included that write, and the watch has not failed since.
+        self._watch_progress = asyncio.Event()  # Replaced whenever it is set.
         self._refresh_lock = asyncio.Lock()
+        self._rows_lock = asyncio.Lock()  # Watched writes wait for a read of the rows, since they may follow it.
         self._next_refresh: asyncio.Task[None] | None = None
 
     @property
@@ -87,6 +110,16 @@ class Table(Generic[RowT]):
         snapshot = await self.store.read(Selector(self._row_prefix + key))
         entry = snapshot.entries.get(self._row_prefix + key)
         return (self._decode_row(key, entry.value), entry.revision) if entry else (None, 0)
+
+    async def get_many(self, keys: Sequence[str]) -> dict[str, tuple[RowT, int]]:
+        """Like `get_with_revision` for each of `keys`, without the absent ones. The whole is not one snapshot."""
+        rows = {}
+        for start in range(0, len(keys), BATCH_KEY_COUNT):
+            selectors = [Selector(self._row_prefix + key) for key in keys[start : start + BATCH_KEY_COUNT]]
+            for store_key, entry in (await self.store.read(*selectors)).entries.items():
+                key = store_key.removeprefix(self._row_prefix)
+                rows[key] = self._decode_row(key, entry.value), entry.revision
+        return rows
 
     async def put(self, key: str, row: RowT) -> None:
         await self.write({key: row})
@@ -169,8 +202,8 @@ class Table(Generic[RowT]):
     async def refresh(self) -> None:
         """Bring the mirror up to date, by a linearizable read that begins after this call does.
 
-        Concurrent callers share one read. It reads one key if nothing changed, the changed rows after a write,
-        and all rows after a deletion.
+        Concurrent callers share one read. It reads one key if nothing changed or the watch delivers the changes.
+        Otherwise it reads the changed rows after a write, and all rows after a deletion.
         """
         if self._next_refresh is None:
             self._next_refresh = asyncio.create_task(self._run_next_refresh())
@@ -181,31 +214,59 @@ class Table(Generic[RowT]):
     async def _run_next_refresh(self) -> None:
         async with self._refresh_lock:
             self._next_refresh = None  # Later callers cannot share a read that has begun.
-            start_revision = self.revision + 1
+            known_revision = self.revision
             snapshot = await self.store.read(
-                Selector(self._write_marker_key, min_revision=start_revision), Selector(ROLLBACK_KEY)
+                Selector(self._write_marker_key, min_revision=known_revision + 1), Selector(ROLLBACK_KEY)
             )
-            rollback = snapshot.entries.pop(ROLLBACK_KEY, None)
-            # The store was replaced or lost writes, so revisions prove nothing, even if they have caught up.
-            if snapshot.revision < self.revision or rollback != self._rollback:
-                snapshot = await self._read_all_rows()
-                await self._refresh_dependencies()
-                self.revisions, self._rollback = dict.fromkeys(self.revisions, 0), rollback
-                self._apply_snapshot(snapshot, is_complete=True)
-                return
-            if not snapshot.entries:
-                self.revision = snapshot.revision
-                return
+            if self._has_lost_writes(snapshot, known_revision):
+                await self._reload_rows(snapshot.entries.get(ROLLBACK_KEY))
+            elif await self._wait_for_marker(snapshot):
+                self.revision = max(self.revision, snapshot.revision)
+            else:
+                await self._read_changes()
+
+    def _has_lost_writes(self, markers: Snapshot, known_revision: int) -> bool:
+        """If the store was replaced or lost writes, revisions prove nothing, even if they have caught up."""
+        return markers.revision < known_revision or markers.entries.get(ROLLBACK_KEY) != self._rollback
+
+    async def _wait_for_marker(self, markers: Snapshot) -> bool:
+        """Return whether the mirror includes the write of its marker in `markers`, if that has one."""
+        marker = markers.entries.get(self._write_marker_key)
+        if marker is None:
+            return True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_WATCH_DELAY_S):
+                while self._is_watched and self.revision < marker.revision:
+                    await self._watch_progress.wait()
+        if self.revision < marker.revision:
+            self._set_watched(False)
+        return self.revision >= marker.revision
+
+    def _set_watched(self, is_watched: bool) -> None:
+        self._is_watched = is_watched
+        self._watch_progress.set()
+        self._watch_progress = asyncio.Event()
+
+    async def _reload_rows(self, rollback: Entry | None) -> None:
+        async with self._rows_lock:
+            snapshot = await self._read_all_rows()
+            await self._refresh_dependencies()
+            self.revisions, self._rollback = dict.fromkeys(self.revisions, 0), rollback
+            self._watched_marker = (0, 0)
+            self._apply_snapshot(snapshot, deleted_keys=None)
+
+    async def _read_changes(self) -> None:
+        async with self._rows_lock:
             snapshot = await self.store.read(
                 Selector(self._write_marker_key),
-                Selector(self._delete_marker_key, min_revision=start_revision),
-                Selector(self._row_prefix, is_prefix=True, min_revision=start_revision),
+                Selector(self._delete_marker_key, min_revision=self.revision + 1),
+                Selector(self._row_prefix, is_prefix=True, min_revision=self.revision + 1),
             )
-            has_deletions = snapshot.entries.pop(self._delete_marker_key, None) is not None and bool(self.rows)
+            has_deletions = self._delete_marker_key in snapshot.entries and bool(self.rows)
             if has_deletions:
                 snapshot = await self._read_all_rows()
             await self._refresh_dependencies()
-            self._apply_snapshot(snapshot, is_complete=has_deletions)
+            self._apply_snapshot(snapshot, deleted_keys=None if has_deletions else ())
 
     async def _refresh_dependencies(self) -> None:
         if self._dependencies:
@@ -213,28 +274,30 @@ class Table(Generic[RowT]):
 
     async def _apply_write(self, write: Write) -> bool:
         """Return whether the mirror now includes `write`. It does not if an earlier write may be missing."""
-        async with self._refresh_lock:
-            if write.puts.revision <= self.revision:
-                return True
-            # The marker's previous revision proves that the watch omitted no write, so no promise relies on it.
-            is_next = 0 < self._write_marker_revision == write.previous_revisions[self._write_marker_key]
-            if not is_next or self._dependencies or self._delete_marker_key in write.puts.entries:
-                return False
-            self._apply_snapshot(write.puts, is_complete=False)
-            return True
+        async with self._rows_lock:
+            revision, put_count = write.puts.revision, write.put_counts[self._write_marker_key]
+            previous_marker = self._watched_marker if put_count > 1 else (0, 0)
+            is_next = previous_marker == (self._write_marker_revision, put_count - 1)
+            self._watched_marker = revision, put_count
+            if revision > self.revision and is_next and not self._dependencies:
+                self._apply_snapshot(write.puts, [key.removeprefix(self._row_prefix) for key in write.deleted_keys])
+            self._set_watched(revision <= self.revision and not self._dependencies)
+            return revision <= self.revision
 
     async def _read_all_rows(self) -> Snapshot:
         return await self.store.read(Selector(self._write_marker_key), Selector(self._row_prefix, is_prefix=True))
 
-    def _apply_snapshot(self, snapshot: Snapshot, is_complete: bool) -> None:
+    def _apply_snapshot(self, snapshot: Snapshot, deleted_keys: Iterable[str] | None) -> None:
+        """If `deleted_keys` is None, `snapshot` has every row."""
         write_marker = snapshot.entries.pop(self._write_marker_key, None)
+        snapshot.entries.pop(self._delete_marker_key, None)
         entries = {key.removeprefix(self._row_prefix): entry for key, entry in snapshot.entries.items()}
         changed_rows = {
             key: self._decode_row(key, entry.value)
             for key, entry in entries.items()
             if entry.revision != self.revisions.get(key)
         }
-        deleted_keys = self.rows.keys() - entries.keys() if is_complete else set()
+        deleted_keys = self.rows.keys() - entries.keys() if deleted_keys is None else self.rows.keys() & deleted_keys
         for key in deleted_keys:
             del self.rows[key], self.revisions[key]
         self.rows.update(changed_rows)
@@ -275,32 +338,42 @@ async def refresh_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
         *(Selector(table._write_marker_key, min_revision=table.revision + 1) for table in tables),
         Selector(ROLLBACK_KEY),
     )
-    changed_tables = [
-        table
-        for table, revision in zip(tables, revisions, strict=True)
-        if table._write_marker_key in snapshot.entries
-        or snapshot.revision < revision
-        or snapshot.entries.get(ROLLBACK_KEY) != table._rollback
-    ]
-    await asyncio.gather(*(table.refresh() for table in changed_tables))
+
+    async def refresh_table(table: Table[Any], revision: int) -> None:
+        if table._has_lost_writes(snapshot, revision) or not await table._wait_for_marker(snapshot):
+            await table.refresh()
+
+    await asyncio.gather(
+        *(
+            refresh_table(table, revision)
+            for table, revision in zip(tables, revisions, strict=True)
+            if table._write_marker_key in snapshot.entries or table._has_lost_writes(snapshot, revision)
+        )
+    )
 
 
 async def mirror_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
-    """Keep the mirrors of `tables` current, until cancelled.
-
-    They follow the store's watch where possible, because etcd scans a whole table to answer a refresh.
-    """
+    """Keep the mirrors of `tables` current, until cancelled."""
     is_stale = asyncio.Event()
 
     async def apply_writes() -> None:
         async for write in store.watch_prefixes([f"{table.name}/" for table in tables]):
             table = write and next((each for each in tables if each._write_marker_key in write.puts.entries), None)
+            if write is None:
+                stop_waiting_for_watch()
             if not (write and table and await table._apply_write(write)):
                 is_stale.set()
+
+    def stop_waiting_for_watch() -> None:
+        for table in tables:
+            table._set_watched(False)
 
     async def refresh_when_stale() -> None:
         await wait_for_event(is_stale, MAX_REFRESH_INTERVAL_S)
         is_stale.clear()
         await refresh_tables(store, tables)
 
-    await run_together(apply_writes(), run_periodically(refresh_when_stale, MIN_REFRESH_INTERVAL_S))
+    try:
+        await run_together(apply_writes(), run_periodically(refresh_when_stale, MIN_REFRESH_INTERVAL_S))
+    finally:
+        stop_waiting_for_watch()
