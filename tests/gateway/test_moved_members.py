@@ -212,9 +212,9 @@ async def test_gateway_dials_only_the_scheduler_that_it_needs_and_writes_no_clai
     dialled_ids = []
     gateway.pool.set_addresses = lambda addresses: dialled_ids.append([each.node_id for each in addresses])
     await gateway.run_request("b")
-    revision = gateway.auditor._claims._table.revisions[gateway.writer.writer_id]
+    revisions = dict(gateway.auditor._claims._rows._table.revisions)
     await asyncio.sleep(30)
-    assert not any(dialled_ids) and gateway.auditor._claims._table.revisions[gateway.writer.writer_id] == revision
+    assert not any(dialled_ids) and len(revisions) == 4 and gateway.auditor._claims._rows._table.revisions == revisions
     request = await gateway.open_request()
     await harness.move_members(other)
     await asyncio.sleep(1)
