@@ -21,7 +21,8 @@ class ConvictedChain:
         self.members, self.sources, self.output_ids, self.convicted_index = [], [], [], convicted_index
         request = GenerationRequest("request", "account", model.manifest, [1], 6, Sampling())
         chains = mock.Mock(start_attempt=self.start_attempt, failover_count=0)
-        chains.admission.get_reservation().prompt = None
+        job = mock.Mock(prompt=None, network_s=0.0, get_deadline_s=lambda: 0.0, **{"costs.token_interval_s": 0.2})
+        chains.admission.get_reservation.return_value = job
         chains.admission.wait_for_recomputation = mock.AsyncMock()
         chains.resumption.get_predecessors = lambda attempt: attempt.predecessors if is_resumed else ()
         sink = mock.Mock(is_buffered=not released_count, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)

@@ -13,6 +13,7 @@ import msgspec
 import pytest
 
 from shardex.chain.ticket import Ticket
+from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.continuation import ContinuedChoice
@@ -315,6 +316,11 @@ def check_history(history, is_link_restored):
 def shorten_flush_timeout(monkeypatch):
     """A slow client then sometimes exceeds it."""
     monkeypatch.setattr("shardex.gateway.frontend.token_stream.FLUSH_TIMEOUT_S", 1.0)
+
+
+@pytest.fixture(autouse=True)
+def align_ticks_to_virtual_time(monkeypatch):
+    monkeypatch.setattr("shardex.gateway.streams.ticks.time", SimpleNamespace(time=get_monotonic_s))
 
 
 async def simulate_streams(seed, max_outage_s):

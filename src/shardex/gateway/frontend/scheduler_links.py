@@ -15,7 +15,7 @@ import itertools
 import math
 import secrets
 from collections.abc import Callable
-from typing import cast
+from typing import NoReturn, cast
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
@@ -25,9 +25,10 @@ from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenS
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
+from shardex.gateway.streams.ticks import compute_tick_s, get_heartbeat_delay_s
 from shardex.ledger.records import RequestRecord
 from shardex.node.runtime import Node
-from shardex.tasks import run_periodically, start_task
+from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Message
 from shardex.transport.pool import ConnectionPool
@@ -64,7 +65,7 @@ class SchedulerLink:
         self._lease_expiry_s = math.inf if is_local else -math.inf
         self._is_accepting = True
         self._unacknowledged: dict[int, ChoiceSink] = {}  # By stream ID.
-        self._acknowledgement_timer: asyncio.TimerHandle | None = None
+        self._is_acknowledgement_due = False
         self._stop_error: UnavailableError | None = None
 
     def is_reachable(self) -> bool:
@@ -93,9 +94,8 @@ class SchedulerLink:
 
         def acknowledge_tokens() -> None:
             self._unacknowledged[stream_id] = sink
-            if not self._acknowledgement_timer:
-                delay_s = max(MIN_ACKNOWLEDGEMENT_DELAY_S, TICKS_PER_ACKNOWLEDGEMENT * self._get_tick_s())
-                self._acknowledgement_timer = asyncio.get_running_loop().call_later(delay_s, self._send_counts)
+            if not self._is_acknowledgement_due:
+                self._schedule_counts()
 
         sink.on_written = acknowledge_tokens
         try:
@@ -171,6 +171,8 @@ class SchedulerLink:
 
     def check_liveness(self) -> None:
         """Call this every HEARTBEAT_INTERVAL_S."""
+        if self._is_acknowledgement_due:
+            self._send_counts()
         self._idle_count += 1
         is_in_use = self.streams or self.unconfirmed_closes or not self._is_accepting
         if self._heartbeat_time_s is not None:
@@ -206,9 +208,16 @@ class SchedulerLink:
     def _renew_lease(self, sent_at_s: float) -> None:
         self._lease_expiry_s = max(self._lease_expiry_s, sent_at_s + messages.RELEASE_LEASE_S)
 
+    def _schedule_counts(self) -> None:
+        """A busy gateway leaves them to its next heartbeat."""
+        self._is_acknowledgement_due = True
+        delay_s = max(MIN_ACKNOWLEDGEMENT_DELAY_S, TICKS_PER_ACKNOWLEDGEMENT * self._get_tick_s())
+        if delay_s < messages.HEARTBEAT_INTERVAL_S or self.is_local:
+            asyncio.get_running_loop().call_later(min(delay_s, messages.HEARTBEAT_INTERVAL_S), self._send_counts)
+
     def _send_counts(self) -> None:
         stream_ids, sinks = list(self._unacknowledged), self._unacknowledged.values()
-        self._unacknowledged, self._acknowledgement_timer = {}, None
+        self._unacknowledged, self._is_acknowledgement_due = {}, False
         if stream_ids:
             written_counts, sent_counts = [each.written_count for each in sinks], [each.sent_count for each in sinks]
             released_counts = [each.released_count for each in sinks]
@@ -225,7 +234,7 @@ class SchedulerLinks:
         local.handle_connect(connect_in_memory(node.node_id, local.handle_message, scheduler.handle_message))
         self._tick_s = 0.0
         self._pool = ConnectionPool(node.endpoint, Role.GATEWAY, self._add_connection)
-        self._heartbeats = start_task(run_periodically(self._check_links, messages.HEARTBEAT_INTERVAL_S))
+        self._heartbeats = start_task(self._check_links())
         for message_type in messages.SCHEDULER_MESSAGE_TYPES:
             node.endpoint.on_message(message_type, self._handle_message, Role.GATEWAY)
         node.registry.services.add_listener(lambda *_: self._update_addresses())
@@ -278,7 +287,9 @@ class SchedulerLinks:
     def _handle_message(self, connection: Connection, message: Message) -> None:
         self.get_link(connection.peer_id).handle_message(connection, cast(messages.SchedulerMessage, message))
 
-    async def _check_links(self) -> None:
-        self._tick_s = messages.compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
-        for link in self._links.values():
-            link.check_liveness()
+    async def _check_links(self) -> NoReturn:
+        while True:
+            self._tick_s = compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
+            for link in self._links.values():
+                link.check_liveness()
+            await asyncio.sleep(get_heartbeat_delay_s())

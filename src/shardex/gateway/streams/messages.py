@@ -17,14 +17,6 @@ from shardex.transport.messages import Failure, Message
 HEARTBEAT_INTERVAL_S = 0.5
 # A front end writes tokens only this long after it sent a message that the scheduler answered.
 RELEASE_LEASE_S = 2.0
-MAX_UNPACED_STREAM_COUNT = 16
-TICK_PER_STREAM_S = 0.0005
-MAX_TICK_S = 0.25  # A token may be this much later, which comes out of the first token's 2 s.
-
-
-def compute_tick_s(stream_count: int) -> float:
-    """Return how long tokens wait for others to the same peer. An idle gateway sends them at once."""
-    return min(MAX_TICK_S, TICK_PER_STREAM_S * max(0, stream_count - MAX_UNPACED_STREAM_COUNT))
 
 
 class Channel(Protocol):

@@ -16,6 +16,7 @@ from shardex.gateway.request import GenerationRequest, OversizedRequestError
 from shardex.gateway.scheduler.admission.slots import NoSlotError
 from shardex.gateway.scheduler.engine import Engine
 from shardex.gateway.scheduler.serving.fair_share import FairShare
+from shardex.gateway.scheduler.serving.outbox import TickOutbox
 from shardex.gateway.scheduler.serving.sink import MessageSink
 from shardex.gateway.scheduler.serving.status import SchedulerStatus
 from shardex.gateway.selector import TokenSelector
@@ -23,6 +24,7 @@ from shardex.gateway.streams import messages
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel, FailureKind
 from shardex.gateway.streams.states import SchedulerState
+from shardex.gateway.streams.ticks import Ticker
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
@@ -39,43 +41,13 @@ CLOSE_TIMEOUT_S = messages.RELEASE_LEASE_S + 0.5  # After it, a front end that h
 _POLL_INTERVAL_S = 0.02
 
 
-class _Frontend:
+class _Frontend(TickOutbox):
     """The streams of one connection."""
 
-    def __init__(self, channel: Channel, server: "StreamServer") -> None:
-        self.channel = channel
+    def __init__(self, channel: Channel, ticker: Ticker) -> None:
+        super().__init__(channel, ticker)
         self.sinks: dict[int, MessageSink] = {}  # By stream ID.
         self.silent_sweep_count = 0
-        self._server = server
-        self._pending_tokens: dict[int, list[int]] = {}  # By stream ID.
-        self._pending_digests: dict[int, bytes] = {}  # It has the same keys, in the same order.
-        self._flush_handle: asyncio.Handle | None = None
-
-    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None:
-        if is_urgent:
-            self.channel.send(messages.Tokens([stream_id], [[token_id]], [edge_digests]))
-            return
-        self._pending_digests[stream_id] = edge_digests
-        if token_ids := self._pending_tokens.get(stream_id):
-            token_ids.append(token_id)
-        else:
-            self._pending_tokens[stream_id] = [token_id]
-            if not self._flush_handle:
-                loop, tick_s = asyncio.get_running_loop(), messages.compute_tick_s(self._server.open_count)
-                self._flush_handle = loop.call_later(tick_s, self._flush) if tick_s else loop.call_soon(self._flush)
-
-    def send(self, message: messages.StreamMessage) -> bool:
-        if token_ids := self._pending_tokens.pop(message.stream_id, None):
-            edge_digests = self._pending_digests.pop(message.stream_id)
-            self.channel.send(messages.Tokens([message.stream_id], [token_ids], [edge_digests]))
-        self.channel.send(message)
-        return not self.channel.is_closed
-
-    def _flush(self) -> None:
-        pending, self._pending_tokens, self._flush_handle = self._pending_tokens, {}, None
-        digests, self._pending_digests = self._pending_digests, {}
-        if pending:
-            self.channel.send(messages.Tokens(list(pending), list(pending.values()), list(digests.values())))
 
 
 class StreamServer(SchedulerStatus):
@@ -85,6 +57,7 @@ class StreamServer(SchedulerStatus):
         super().__init__(node, engine)
         self.open_count = 0
         self._frontends: dict[Channel, _Frontend] = {}
+        self._ticker = Ticker(lambda: self.open_count)
         self._process_id = engine.writer.process_id
         self._fair_share = FairShare()
         self._is_refusing_remote_streams = False
@@ -94,7 +67,7 @@ class StreamServer(SchedulerStatus):
 
     def handle_message(self, channel: Channel, message: messages.FrontendMessage) -> None:
         if (frontend := self._frontends.get(channel)) is None:
-            frontend = self._frontends[channel] = _Frontend(channel, self)
+            frontend = self._frontends[channel] = _Frontend(channel, self._ticker)
         frontend.silent_sweep_count = 0
         if isinstance(message, messages.AcknowledgeTokens):
             columns = message.stream_ids, message.written_counts, message.sent_counts, message.released_counts
@@ -103,7 +76,7 @@ class StreamServer(SchedulerStatus):
                     sink.acknowledge_tokens(written_count, sent_count, released_count)
         elif isinstance(message, messages.FrontendHeartbeat):
             is_accepting = self._node.trust.has_lease and not self._is_refusing_remote_streams
-            channel.send(messages.HeartbeatReply(message.sequence, is_accepting))
+            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting))
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
         elif owner := self._find_owner(frontend, message):

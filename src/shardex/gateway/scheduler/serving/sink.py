@@ -38,6 +38,7 @@ class MessageSink:
         self.machine = StateMachine(SCHEDULER_TRANSITIONS, SchedulerState.GENERATING)
         self.stream_id = opening.stream_id
         self.is_buffered = opening.is_buffered
+        self.is_urgent = False
         self.sent_count = self.released_count = self.output_count = 0
         self.has_convicted_tokens: Callable[[], bool] | None = None
         self.is_ready = asyncio.Event() if self.is_buffered else None
@@ -88,7 +89,7 @@ class MessageSink:
         if self.selected_tokens is not None and not self.is_buffered:
             position = self._prompt_token_count + self._token_count
             self._outbox.send(messages.SelectedTokens(self.stream_id, {position: self.selected_tokens[position]}))
-        is_urgent, self._has_sent_tokens = not self._has_sent_tokens, True
+        is_urgent, self._has_sent_tokens = self.is_urgent or not self._has_sent_tokens, True
         self._outbox.add_token(self.stream_id, token_id, b"" if self.is_buffered else edge_digests, is_urgent)
         self._token_count += 1
         if self._token_count - self._written_count >= MAX_UNSENT_TOKEN_COUNT and not self.is_buffered:

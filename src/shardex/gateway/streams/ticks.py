@@ -1,0 +1,68 @@
+"""When gateways write to one another. A socket write costs far more than a token, so a busy gateway collects them.
+
+- A **tick** grows with a gateway's open streams. An idle gateway has none, and sends at once.
+- A first token never waits, and neither does one that is within MAX_URGENT_SPARE_S of its deadline.
+- Ticks are MAX_TICK_S divided by a power of two, and end at its multiples in Unix time. So a front end receives the
+  tokens of all its schedulers together, and wakes once for them. A wrong clock only loses that gain.
+- Heartbeats leave HEARTBEAT_LEAD_S before the end of a tick. They carry the acknowledgements, and their replies share
+  the tick's write. A busy link therefore has one write per tick in each direction. See journal/gateway-cpu.md.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from shardex.clock import get_tick_delay_s
+from shardex.gateway.streams.messages import HEARTBEAT_INTERVAL_S
+
+MAX_UNPACED_STREAM_COUNT = 16
+TICK_PER_STREAM_S = 0.001
+MAX_TICK_S = HEARTBEAT_INTERVAL_S
+MAX_URGENT_SPARE_S = MAX_TICK_S + 0.25  # With the time from the scheduler to the client.
+HEARTBEAT_LEAD_S = 0.125
+MAX_REPLY_DELAY_S = 0.25  # Of a heartbeat's reply. It must arrive before the next heartbeat is due.
+
+
+def compute_tick_s(stream_count: int) -> float:
+    """Return the tick that is nearest to TICK_PER_STREAM_S for each stream beyond MAX_UNPACED_STREAM_COUNT."""
+    if stream_count <= MAX_UNPACED_STREAM_COUNT:
+        return 0.0
+    exponent = round(math.log2(TICK_PER_STREAM_S * (stream_count - MAX_UNPACED_STREAM_COUNT) / MAX_TICK_S))
+    return math.ldexp(MAX_TICK_S, min(0, exponent))
+
+
+def get_heartbeat_delay_s() -> float:
+    """Return the time until the next heartbeat. It has a minimum, because a timer may fire early."""
+    min_delay_s = HEARTBEAT_INTERVAL_S / 4
+    return min_delay_s + get_tick_delay_s(HEARTBEAT_INTERVAL_S, time.time() + HEARTBEAT_LEAD_S + min_delay_s)
+
+
+class Ticker:
+    """One timer for all of a gateway's links."""
+
+    def __init__(self, count_streams: Callable[[], int]) -> None:
+        self._count_streams = count_streams
+        self._callbacks: list[Callable[[], None]] = []
+        self._ends_at_s = 0.0  # On the event loop's clock.
+        self._loop = asyncio.get_running_loop()
+
+    def add_callback(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once, at the end of the tick."""
+        if not self._callbacks:
+            if tick_s := compute_tick_s(self._count_streams()):
+                delay_s = get_tick_delay_s(tick_s, time.time())
+                self._ends_at_s = self._loop.time() + delay_s
+                self._loop.call_later(delay_s, self._end_tick)
+            else:
+                self._loop.call_soon(self._end_tick)
+        self._callbacks.append(callback)
+
+    def get_remaining_s(self) -> float:
+        """Return how long the latest callback waits."""
+        return self._ends_at_s - self._loop.time()
+
+    def _end_tick(self) -> None:
+        callbacks, self._callbacks = self._callbacks, []
+        for callback in callbacks:
+            callback()

@@ -1,0 +1,73 @@
+"""What a busy scheduler writes to its front ends, and when."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from shardex.clock import get_monotonic_s
+from shardex.gateway.scheduler.serving.outbox import TickOutbox
+from shardex.gateway.streams import messages, ticks
+from tests.virtual_time import run_in_virtual_time
+
+
+@pytest.fixture(autouse=True)
+def align_ticks_to_virtual_time(monkeypatch):
+    monkeypatch.setattr(ticks, "time", SimpleNamespace(time=get_monotonic_s))
+
+
+async def create_outboxes(outbox_count, stream_count):
+    """Return them at the start of a tick, with the list of their messages and the times since that start."""
+    await asyncio.sleep(1 - get_monotonic_s() % 1)
+    sent, started_at_s, ticker = [], get_monotonic_s(), ticks.Ticker(lambda: stream_count)
+
+    def record_message(message):
+        sent.append((round(get_monotonic_s() - started_at_s, 3), message))
+
+    channel = SimpleNamespace(send=record_message, is_closed=False)
+    return sent, *(TickOutbox(channel, ticker) for _ in range(outbox_count))
+
+
+@pytest.mark.parametrize(("stream_count", "expected_s"), [(16, 0), (141, 0.125), (300, 0.25), (500, 0.5), (4096, 0.5)])
+def test_tick_grows_with_the_streams(stream_count, expected_s):
+    assert ticks.compute_tick_s(stream_count) == expected_s
+
+
+@run_in_virtual_time
+async def test_tokens_of_all_links_and_a_heartbeat_reply_leave_at_the_end_of_the_tick():
+    sent, first, second = await create_outboxes(2, 500)
+    await asyncio.sleep(0.1)
+    first.add_token(1, 10, b"a", False)
+    await asyncio.sleep(ticks.get_heartbeat_delay_s())
+    first.add_reply(reply := messages.HeartbeatReply(1, True))
+    first.add_token(1, 11, b"b", False)
+    second.add_token(2, 20, b"c", False)
+    await asyncio.sleep(1)
+    expected = [reply, messages.Tokens([1], [[10, 11]], [b"b"]), messages.Tokens([2], [[20]], [b"c"])]
+    assert sent == [(0.5, message) for message in expected]
+
+
+@run_in_virtual_time
+async def test_heartbeat_from_a_wrong_clock_does_not_wait_for_a_whole_tick():
+    sent, outbox = await create_outboxes(1, 500)
+    await asyncio.sleep(0.1)
+    outbox.add_reply(reply := messages.HeartbeatReply(1, True))
+    await asyncio.sleep(1)
+    assert sent == [(0.1, reply)]
+
+
+@run_in_virtual_time
+async def test_urgent_token_and_other_messages_follow_the_waiting_tokens_of_their_stream():
+    sent, outbox = await create_outboxes(1, 500)
+    await asyncio.sleep(0.1)
+    for stream_id in (1, 2, 3):
+        outbox.add_token(stream_id, 10, b"a", False)
+    outbox.add_token(1, 11, b"b", True)
+    outbox.send(end := messages.EndOutput(2, True))
+    await asyncio.sleep(1)
+    assert sent == [
+        (0.1, messages.Tokens([1], [[10, 11]], [b"b"])),
+        (0.1, messages.Tokens([2], [[10]], [b"a"])),
+        (0.1, end),
+        (0.5, messages.Tokens([3], [[10]], [b"a"])),
+    ]
