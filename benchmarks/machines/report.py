@@ -18,6 +18,7 @@ from shardex.testing.load_report import LoadReport
 
 SERIES_INTERVAL_S = 30
 SLOWEST_MACHINE_COUNT = 4
+STORE_PREFIX_COUNT = 8
 PERCENTILES = (50, 90, 99, 100)
 CPU_STATES = {
     "programs": ("user", "nice"),
@@ -140,6 +141,10 @@ def list_role_rows(usages: list[MachineUsage], served_per_s: float, limit_cpu_ms
         times_ms = {phase: 1000 * gateway[f"hop_{phase}_seconds"] / frame_rate for phase in HOP_PHASES}
         yield "A frame's ms at each hop", ", ".join(f"{phase} {time_ms:.2f}" for phase, time_ms in times_ms.items())
         yield "Members' frames per request", f"{frame_rate / served_per_s:.0f}"
+        total_ms, prefill_ms = (
+            1000 * gateway[f"hop_{name}_seconds"] / served_per_s for name in ("compute", "prefill_compute")
+        )
+        yield "Members' kernel ms per request", f"prompts {prefill_ms:.0f}, decode {total_ms - prefill_ms:.0f}"
     if request_rate := gateway["first_tokens"]:
         times_ms = {each.value: 1000 * gateway[f"first_token_{each.value}_seconds"] / request_rate for each in Phase}
         yield "A first token's mean ms", ", ".join(f"{phase} {time_ms:.0f}" for phase, time_ms in times_ms.items())
@@ -151,6 +156,10 @@ def list_role_rows(usages: list[MachineUsage], served_per_s: float, limit_cpu_ms
         )
     sizes_mb = (rates["store"][f"{name}_bytes"] / 1e6 for name in ("sent", "received"))
     yield "The store: sent / received MB/s", " / ".join(f"{size_mb:.2f}" for size_mb in sizes_mb)
+    totals = sum(rates.values(), collections.Counter())
+    for name, label in ("store_messages ", "messages/s"), ("store_received_bytes ", "bytes/s sent"):
+        largest = [(key.removeprefix(name), rate) for key, rate in totals.most_common() if key.startswith(name)]
+        yield f"The store's {label}", ", ".join(f"{key} {rate:,.0f}" for key, rate in largest[:STORE_PREFIX_COUNT])
 
 
 def list_slowest_rows(usages: list[MachineUsage]) -> Iterator[Row]:

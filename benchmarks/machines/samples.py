@@ -72,8 +72,8 @@ def fetch_counters(node: NodeDescription) -> dict[str, float]:
         lines = "".join(line for line in response.read().decode().splitlines(True) if line.startswith(prefix))
         samples = (each for family in text_string_to_metric_families(lines) for each in family.samples)
         return {
-            each.name.removeprefix(prefix).removesuffix("_total"): round(each.value, 3)
+            " ".join([each.name.removeprefix(prefix).removesuffix("_total"), *each.labels.values()]): each.value
             for each in samples
-            if each.name.endswith("_total") and each.value and not each.labels
+            if each.name.endswith("_total") and each.value
         }
     return {}

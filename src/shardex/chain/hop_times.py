@@ -29,6 +29,7 @@ class HopTimes(Message, gc=False):
     decode_row_count: _Count = 0
     prompt_row_count: _Count = 0
     cached_position_count: _Count = 0  # The earlier positions of each step, whose keys and values it read.
+    prefill_compute_s: _Duration = 0.0  # The part of `compute_s` in passes that had only prompts.
 
     def __add__(self, other: "HopTimes") -> "HopTimes":
         return HopTimes(*(left + right for left, right in zip(astuple(self), astuple(other), strict=True)))
@@ -41,6 +42,7 @@ _METRICS = {  # By field.
     "queued_s": ("queued_seconds", "Time that the oldest step of each pass waited at its member."),
     "core_wait_s": ("core_wait_seconds", "Time that members with work waited for a core."),
     "compute_s": ("compute_seconds", "CPU time of the threads that ran the passes."),
+    "prefill_compute_s": ("prefill_compute_seconds", "The part of that time in passes that had only prompts."),
     "spool_s": ("spool_seconds", "Time that members took to hash and store the passes' edges."),
     "decode_row_count": ("decode_rows", "Positions after a prompt that members computed."),
     "prompt_row_count": ("prompt_rows", "Positions of prompts that members computed."),

@@ -352,6 +352,7 @@ class Batcher:
             logger.exception("cannot forward a batch of %d steps", len(jobs))
             self._handle_error(jobs)
         if current_pass.is_prefill:
+            self._meter.current.prefill_compute_s += cpu_time_s
             self._prefill_duration_s = duration_s
             self._record_speed(current_pass.cost, duration_s)
             self._advance_prompts(jobs, started_at_s + duration_s, duration_s)
