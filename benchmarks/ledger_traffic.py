@@ -26,6 +26,7 @@ from shardex.accounting import layout
 from shardex.accounting.checkpoint import encode_state
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import LedgerWriter
+from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT, SettlementBatch
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.receipt import Receipt, SignedReceipt
@@ -39,8 +40,6 @@ from tests.accounting import simulation
 BLOCK_COUNT = 6
 HOLDER_COUNT = 4  # Of each block of a partition.
 TOKEN_INTERVAL_S = 0.2
-FIRST_RECORD_DELAY_S = 1.0
-RECORD_INTERVAL_S = 25.0
 CHECK_DURATION_S = 2.0
 DISPOSITION_WEIGHTS = {Disposition.UNDRAWN: 0.9, Disposition.SCREEN: 0.093, Disposition.REPLICA: 0.007}
 ENTRY_OVERHEAD_BYTES = 45  # etcd's checksum, revisions and framing.
@@ -119,7 +118,7 @@ class Stream:
 
     def list_record_times_s(self):
         duration_s = self.output_count * TOKEN_INTERVAL_S
-        times_s = itertools.count(FIRST_RECORD_DELAY_S, RECORD_INTERVAL_S)
+        times_s = itertools.count(INTERIM_RECORD_INTERVAL_S, INTERIM_RECORD_INTERVAL_S)
         return [*itertools.takewhile(lambda time_s: time_s < duration_s, times_s), duration_s]
 
     def create_record(self, time_s, prior_revision):
@@ -240,7 +239,8 @@ def print_counters(duration_s):
     print(f"records: {counters['written', 'ledger/batch'] / request_count:,.0f} bytes per request")
     client_rate = READ_COPY_COUNT * totals["read"] + counters["repeated"] / duration_s / 1e6
     print(f"etcd would send {client_rate:.1f} MB/s to clients, {WRITE_COPY_COUNT * totals['written']:.1f} to its peers")
-    print(f"largest transaction: {counters['largest transaction'] / 1e6:.2f} MB; conflicts: {counters['conflicts']}")
+    print(f"largest transaction: {counters['largest transaction'] / 1e6:.2f} MB")
+    print(f"conflicts: {counters['conflicts'] / duration_s:.1f}/s")
     for key, cpu_s in sorted(item for item in counters.items() if item[0][0] == "cpu"):
         print(f"CPU of {key[1]}: {cpu_s / duration_s:.2f} cores, {1e6 * cpu_s / request_count:.0f} us per request")
 

@@ -2,13 +2,11 @@
 
 import asyncio
 import random
-from unittest import mock
 
 import pytest
 
 from shardex.accounting import allowances, checkpoint, layout, reader
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, CheckpointEncoder, decode_state
-from shardex.accounting.operations import grant_credit
 from shardex.accounting.transfers import transfer_credit
 from shardex.errors import UnavailableError
 from shardex.ledger.accounts import SettlementBatch
@@ -109,14 +107,3 @@ async def test_one_of_many_gateways_keeps_an_allowance_until_the_account_is_idle
     rare.store.is_partitioned = False
     await asyncio.sleep(allowances.IDLE_TIMEOUT_S - 10 + 5)
     assert await transfer_credit(cooperative.store, "requester", "friend", None) == 10**9 - 100
-
-
-@simulate
-async def test_idle_allowances_of_one_gateway_are_bounded(cooperative):
-    gateway, *_ = await start_ring(cooperative, 32)
-    for index in range(5):
-        await grant_credit(cooperative.store, f"account-{index}", 10**6)
-        await gateway.commit_request([create_job("member")], f"account-{index}")
-    with mock.patch.object(allowances, "MAX_IDLE_ALLOWANCE_COUNT", 2):
-        await asyncio.sleep(allowances.IDLE_TIMEOUT_S + 5)
-    assert list(gateway.writer._allowances._allowances) == ["account-3", "account-4"]

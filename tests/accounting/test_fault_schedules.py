@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from shardex.accounting import layout
+from shardex.accounting import allowances, layout
 from shardex.accounting.appender import LogAppender
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state
 from shardex.accounting.log import LogTruncatedError
@@ -17,6 +17,7 @@ from shardex.accounting.operations import grant_credit
 from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableError
 from shardex.ledger import accounts
 from shardex.ledger.batch import get_job_check_id
+from shardex.ledger.pools import PoolDraws
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from shardex.tasks import run_together
 from tests.accounting.simulation import StoreClient, run_simulation
@@ -255,6 +256,16 @@ def run_scenario(tmp_path, monkeypatch, caplog):
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_credit_matches_the_clients_records_under_faults(run_scenario, seed):
     run_scenario(seed)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_credit_matches_the_clients_records_under_faults_with_pools(run_scenario, monkeypatch, seed):
+    monkeypatch.setattr(allowances, "MIN_POOL_WRITER_COUNT", 1)
+    monkeypatch.setattr(allowances, "PREFETCH_DIVISOR", 10**9)  # Otherwise allowances would cover most requests.
+    draws, draw_credit = [], PoolDraws.draw_credit
+    monkeypatch.setattr(PoolDraws, "draw_credit", lambda *arguments: draws.append(draw_credit(*arguments)) or draws[-1])
+    run_scenario(seed)
+    assert sum(draws) > 100
 
 
 def test_delayed_checkpoint_of_a_replaced_leader_changes_nothing(run_scenario):

@@ -10,6 +10,7 @@ from unittest import mock
 
 import pytest
 
+from shardex.accounting.allowances import WithdrawalPlan
 from shardex.accounting.service import create_reader
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
@@ -515,7 +516,7 @@ async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(m
     allowances.reservations.clear()  # As a fence does.
     allowances._allowances["alice"].free_credit = 0
     monkeypatch.setattr(allowances, "reserve", mock.AsyncMock(side_effect=InsufficientCreditError("")))
-    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=({}, {})))
+    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=WithdrawalPlan()))
     attempt.emit_tokens(1)
     assert b"has spent this request's reservation" in await exchange.read_response()
 
@@ -564,7 +565,7 @@ async def test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_recor
     allowances.reservations.clear()  # As a fence does.
     allowances._allowances["alice"].free_credit = 0
     monkeypatch.setattr(allowances, "reserve", reserve_from_empty_account)
-    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=({}, {})))
+    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=WithdrawalPlan()))
     monkeypatch.setattr(writer, "commit", mock.AsyncMock(side_effect=writer.commit))
     attempt.emit_tokens(1)
     await wait_until(lambda: writer.commit.called and not exchange.pending_commit_count)

@@ -1,4 +1,8 @@
-"""A gateway's allowances: credit withdrawn from accounts in advance, so that admission needs no I/O."""
+"""A gateway's allowances: credit withdrawn from accounts in advance, so that admission needs no I/O.
+
+A reservation takes the first of these that covers it: the allowance, a draw on the account's pool (`ledger.pools`), or
+a withdrawal, which costs a read and the next batch.
+"""
 
 import asyncio
 import collections
@@ -8,10 +12,12 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from shardex.accounting import layout
 from shardex.accounting.appender import Update
-from shardex.accounting.funding import read_funds
+from shardex.accounting.funding import AccountFunds, read_funds
 from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
+from shardex.ledger.pools import LIMITS_PER_WRITER, PoolDraws, PoolTable
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, RequestRecord
 from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT
 from shardex.store.interface import Store
@@ -21,9 +27,8 @@ PREFETCH_REQUEST_COUNT = 4096
 PREFETCH_DIVISOR = 64
 PREFETCH_DIVISOR_PER_WRITER = 4  # With many writers it is larger, so that together they hold about a fifth.
 IDLE_TIMEOUT_S = 30.0  # An allowance that is unused for this long returns to its account.
-# With many writers it is longer, because each gets few of an account's requests; see also `idle_accounts`.
-IDLE_TIMEOUT_PER_WRITER_S = 7.5
-MAX_IDLE_ALLOWANCE_COUNT = 1024  # Of those unused for IDLE_TIMEOUT_S. It bounds the settler's state.
+MIN_POOL_WRITER_COUNT = 8  # With fewer, an account soon has an allowance at each writer.
+POOL_DIVISOR = 4  # A pool takes at most this share of what its account has left.
 IDLE_SWEEP_INTERVAL_S = 2.0
 WITHDRAWAL_RETRY_DELAY_S = 0.2
 RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
@@ -39,6 +44,13 @@ class Reservation:
     credit: int
     rollback_count: int = 0  # Of the writer's log, before the request's first record.
     expiry_count: int = 0  # Likewise: how often the writer was paused for so long that its seals may have expired.
+
+
+@dataclass(slots=True)
+class WithdrawalPlan:
+    credits: dict[str, int] = field(default_factory=dict)  # By account ID, as is the next field.
+    pool_credits: dict[str, int] = field(default_factory=dict)
+    updates: dict[str, Update] = field(default_factory=dict)  # They withdraw both.
 
 
 class _Waiter(NamedTuple):
@@ -65,6 +77,8 @@ class Allowances:
         self.reservations: set[Reservation] = set()
         self.returns: dict[str, int] = {}  # By account ID; for the next batch.
         self.writer_count = 1  # Of the co-op.
+        self.pool_draws = PoolDraws()
+        self.pool_table_revision = 0
         self._store = store
         self._on_demand = on_demand
         self._partition_index = random.randrange(WITHDRAWAL_PARTITION_COUNT)
@@ -86,7 +100,7 @@ class Allowances:
         reservation = Reservation(account_id, 0 if account_id == TREASURY_ACCOUNT_ID else credit)
         allowance = self._allowances[account_id]
         allowance.request_credit, allowance.used_at_s = credit, get_monotonic_s()
-        if reservation.credit > allowance.free_credit:
+        if not self._cover_reservation(allowance, reservation):
             await self._wait_for_withdrawal(allowance, reservation)
         else:
             self._open_reservation(allowance, reservation)
@@ -132,6 +146,22 @@ class Allowances:
             paid_credit = request.fee + sum(job.added_credit for job in paid_jobs) - request.loan_credit
             self._allowances[request.account_id].free_credit += paid_credit
 
+    def apply_pool_table(self, table: PoolTable, revision: int, writer_id: str) -> None:
+        self.pool_draws.apply_table(table, writer_id)
+        self.pool_table_revision = revision
+        for account_id in [each for each in self._low_account_ids if self._allowances[each].waiters]:
+            self._admit_waiters(account_id)
+
+    def take_pool_draws(self) -> dict[str, int]:
+        """Return the draws that the next batch must log, by account ID."""
+        draws = {}
+        for account_id in list(self.pool_draws.unlogged_credits):
+            allowance = self._allowances[account_id]
+            allowance.free_credit -= self.pool_draws.undo_draws(account_id, allowance.free_credit)
+            if credit := self.pool_draws.take_due_credit(account_id, allowance.reserved_credit):
+                draws[account_id] = credit
+        return draws
+
     def list_starved_account_ids(self) -> tuple[str, ...]:
         """Return the accounts whose waiters need credit that is in other writers' allowances."""
         account_ids = (each for each in self._low_account_ids if self._allowances[each].is_starved)
@@ -144,28 +174,29 @@ class Allowances:
                 self._return_free_credit(account_id)
         if get_monotonic_s() >= self._idle_sweep_at_s:
             self._idle_sweep_at_s = get_monotonic_s() + IDLE_SWEEP_INTERVAL_S
-            for account_id in self._list_idle_account_ids():
+            idle_since_s = get_monotonic_s() - IDLE_TIMEOUT_S
+            for account_id in [key for key, each in self._allowances.items() if each.used_at_s <= idle_since_s]:
                 self._return_free_credit(account_id)
                 if not self._allowances[account_id].reserved_credit and account_id not in self._low_account_ids:
                     del self._allowances[account_id]
 
-    async def plan_withdrawals(self) -> tuple[dict[str, int], dict[str, Update]]:
-        """Return the credit to withdraw by account, and the updates of the partitions that withdraw it."""
-        account_ids = self._list_due_account_ids()
+    async def plan_withdrawals(self) -> WithdrawalPlan:
+        account_ids, plan = self._list_due_account_ids(), WithdrawalPlan()
         if not account_ids:
-            return {}, {}
+            return plan
         # Only a reservation that precedes the read may be refused by it: a grant may be more recent.
         earlier_waiters = {account_id: list(self._allowances[account_id].waiters) for account_id in account_ids}
-        withdrawals: dict[str, int] = {}
-        updates: dict[str, Update] = {}
         for account_id, funds in (await read_funds(self._store, account_ids)).items():
             self._refuse_waiters(account_id, earlier_waiters[account_id], funds.balance)
             if credit := self._size_withdrawal(account_id, funds.partitions.free_credit):
-                withdrawals[account_id] = credit
-                updates.update(funds.create_updates(credit, self._partition_index))
-            if len(updates) >= MAX_WITHDRAWAL_COUNT:
+                plan.credits[account_id] = credit
+                if pool_credit := self._size_pool(account_id, funds, credit):
+                    plan.pool_credits[account_id] = pool_credit
+                    plan.updates[layout.POOLED_PREFIX + account_id] = funds.create_pool_update(pool_credit)
+                plan.updates |= funds.create_updates(credit + pool_credit, self._partition_index)
+            if len(plan.updates) >= MAX_WITHDRAWAL_COUNT:
                 break
-        return withdrawals, updates
+        return plan
 
     def add_withdrawals(self, withdrawals: dict[str, int]) -> None:
         """Add durable withdrawals, and admit the requests that waited for them."""
@@ -185,20 +216,19 @@ class Allowances:
                 if not waiter.future.done():
                     waiter.future.set_exception(error)
 
-    def _list_idle_account_ids(self) -> list[str]:
-        now_s = get_monotonic_s()
-        idle = sorted((now_s - each.used_at_s, key) for key, each in self._allowances.items())
-        idle = [(idle_s, key) for idle_s, key in idle if idle_s >= IDLE_TIMEOUT_S]
-        timeout_s = IDLE_TIMEOUT_PER_WRITER_S * self.writer_count
-        return [
-            key for rank, (idle_s, key) in enumerate(idle) if idle_s >= timeout_s or rank >= MAX_IDLE_ALLOWANCE_COUNT
-        ]
-
     def _return_free_credit(self, account_id: str) -> None:
         allowance = self._allowances[account_id]
+        allowance.free_credit -= self.pool_draws.undo_draws(account_id, allowance.free_credit)
         if allowance.free_credit:
             self.returns[account_id] = self.returns.get(account_id, 0) + allowance.free_credit
             allowance.free_credit = allowance.refill_threshold = 0
+
+    def _cover_reservation(self, allowance: _Allowance, reservation: Reservation) -> bool:
+        """Return whether `allowance` has the credit, after a draw on the pool if that is necessary."""
+        missing_credit = reservation.credit - allowance.free_credit
+        if missing_credit > 0 and self.pool_draws.draw_credit(reservation.account_id, missing_credit):
+            allowance.free_credit, allowance.refill_threshold = reservation.credit, 0
+        return reservation.credit <= allowance.free_credit
 
     def _open_reservation(self, allowance: _Allowance, reservation: Reservation) -> None:
         allowance.free_credit -= reservation.credit
@@ -258,13 +288,22 @@ class Allowances:
             allowance.next_withdrawal_at_s = get_monotonic_s() + WITHDRAWAL_RETRY_DELAY_S
         return credit
 
+    def _size_pool(self, account_id: str, funds: AccountFunds, withdrawn_credit: int) -> int:
+        """Return 0 unless the account should get a pool, whose limit would cover its latest request."""
+        allowance = self._allowances[account_id]
+        if funds.has_pool or allowance.is_starved or self.writer_count < MIN_POOL_WRITER_COUNT:
+            return 0
+        min_credit = LIMITS_PER_WRITER * self.writer_count * allowance.request_credit
+        credit = (funds.partitions.free_credit - withdrawn_credit) // POOL_DIVISOR
+        return min(credit, PREFETCH_REQUEST_COUNT * min_credit) if credit >= min_credit else 0
+
     def _admit_waiters(self, account_id: str) -> None:
         allowance = self._allowances[account_id]
         for _ in range(len(allowance.waiters)):
             waiter = allowance.waiters.popleft()
             if waiter.future.done():
                 continue
-            if waiter.reservation.credit <= allowance.free_credit:
+            if self._cover_reservation(allowance, waiter.reservation):
                 self._open_reservation(allowance, waiter.reservation)
                 waiter.future.set_result(None)
             else:

@@ -59,6 +59,7 @@ class LogAppender:
         self.rollback_count = 0  # Rises when a claim finds that the store may have lost batches of this log.
         self.open_checks = OpenChecks()
         self.recalled_account_ids: tuple[str, ...] = ()  # Published with every append.
+        self.pool_generation = 0  # Likewise.
         self.overview: layout.Overview | None = None  # Published with the next append.
         self._store = store
         self._revision_offset = 0
@@ -104,7 +105,7 @@ class LogAppender:
         rollback_revision = layout.get_revision(snapshot, ROLLBACK_KEY)
         self.rollback_count += head.sequence < self.head.sequence or rollback_revision != self._rollback_revision
         self._rollback_revision = rollback_revision
-        self._unfinished_append = None
+        self._unfinished_append, self.pool_generation = None, 0
         if head.sequence < self.head.sequence or head.rewound_at_s < self.head.rewound_at_s:
             sequence = head.rewound_sequence if head.rewound_at_s else head.sequence
             head = replace(head, rewound_sequence=sequence, rewound_at_s=time.time())
@@ -140,6 +141,7 @@ class LogAppender:
             is_active=not is_last,
             written_at_s=time.time(),
             fenced_revision=0,
+            pool_generation=self.pool_generation,
             provisional_member_hashes=tuple(sorted(map(layout.hash_account_id, member_ids))),
         )
         if any(request.is_reversal for request in batch.requests):

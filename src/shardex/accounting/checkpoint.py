@@ -27,6 +27,7 @@ from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member, SettlementBatch
 from shardex.ledger.adopted_tickets import AdoptedTicket
 from shardex.ledger.encoding import decode_value, encode_compressed_value, encode_value
+from shardex.ledger.pools import PoolTable
 from shardex.ledger.provisional import ProvisionalCharge
 from shardex.ledger.state import LedgerState
 from shardex.store.interface import MAX_TRANSACTION_SIZE_BYTES, Selector, Snapshot
@@ -85,6 +86,7 @@ CHECKPOINT_SELECTORS = (
     *(Selector(table.prefix, is_prefix=True) for table in _TABLES),
     Selector(layout.PROVISIONAL_PREFIX, is_prefix=True),
     Selector(layout.ADOPTED_TICKETS_KEY),
+    Selector(layout.POOL_TABLE_KEY),
 )
 
 
@@ -113,6 +115,7 @@ def decode_state(snapshot: Snapshot) -> LedgerState:
     charges = layout.decode_entries(snapshot, layout.PROVISIONAL_PREFIX, dict[str, ProvisionalCharge])
     state.provisional_charges.update(charges)
     state.adopted_tickets.entries = layout.decode_entry(snapshot, layout.ADOPTED_TICKETS_KEY, dict[str, AdoptedTicket])
+    state.pool_table = layout.decode_entry(snapshot, layout.POOL_TABLE_KEY, PoolTable)
     return state
 
 
@@ -237,7 +240,9 @@ def _encode_other_values(state: LedgerState, settler_id: str, conviction_count: 
         any(charge.is_orphaned for charges in state.provisional_charges.values() for charge in charges.values()),
         sum(member.job_count for member in state.members.values()),
         len(state.accounts) + len(state.members),
+        any(account.has_pool for account in state.accounts.values()),
     )
     values: dict[str, object] = {layout.SUMMARY_KEY: summary, layout.ADOPTED_TICKETS_KEY: state.adopted_tickets.entries}
+    values[layout.POOL_TABLE_KEY] = state.pool_table
     values |= {layout.PROVISIONAL_PREFIX + key: charges for key, charges in state.provisional_charges.items()}
     return {key: encode_compressed_value(value) for key, value in values.items()}

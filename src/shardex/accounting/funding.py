@@ -18,15 +18,21 @@ class AccountFunds(NamedTuple):
     partitions: WithdrawalPartitions
     partition_revisions: dict[str, int]  # By key, in the order of partition index.
     transferable_credit: int
+    pooled_credit: int
+    pooled_revision: int
+    has_pool: bool  # Also if the checkpoint lacks it yet.
 
     def create_updates(self, credit: int, preferred_partition_index: int) -> dict[str, Update]:
         keys = list(self.partition_revisions)
         values = self.partitions.split_withdrawal(credit, preferred_partition_index)
         return {keys[index]: Update(self.partition_revisions[keys[index]], value) for index, value in values.items()}
 
+    def create_pool_update(self, credit: int) -> Update:
+        return Update(self.pooled_revision, self.pooled_credit + credit)
+
 
 async def read_funds(store: Store, account_ids: Collection[str]) -> dict[str, AccountFunds]:
-    keys = {layout.GRANTED_PREFIX + account_id for account_id in account_ids}
+    keys = {prefix + each for each in account_ids for prefix in (layout.GRANTED_PREFIX, layout.POOLED_PREFIX)}
     keys |= {each.key for index in map(layout.get_partition, account_ids) for each in ACCOUNTS.list_selectors(index)}
     partition_selectors = [
         Selector(layout.get_withdrawals_prefix(account_id), is_prefix=True) for account_id in account_ids
@@ -54,4 +60,13 @@ def _decode_funds(snapshot: Snapshot, account_id: str, account: Account) -> Acco
     )
     revisions = {key: layout.get_revision(snapshot, key) for key in keys}
     transferable_credit = max(partitions.free_credit - account.get_fenced_credit(time.time()), 0)
-    return AccountFunds(account.compute_balance(funding), partitions, revisions, transferable_credit)
+    pooled_credit = layout.decode_entry(snapshot, layout.POOLED_PREFIX + account_id, int)
+    return AccountFunds(
+        account.compute_balance(funding),
+        partitions,
+        revisions,
+        transferable_credit,
+        pooled_credit,
+        layout.get_revision(snapshot, layout.POOLED_PREFIX + account_id),
+        account.has_pool or pooled_credit != account.pooled_credit,
+    )

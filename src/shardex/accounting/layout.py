@@ -15,12 +15,13 @@ ValueT = TypeVar("ValueT")
 
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
 FENCE_KEY = "ledger/fence"  # Rewritten by every batch that closes a writer. Its value is empty.
-RECALL_PREFIX = "ledger/recall/"  # + writer ID, or "settler": the accounts whose allowances it recalls, if any.
+RECALL_PREFIX = "ledger/recall/"  # + writer ID: the accounts whose allowances it recalls, if any.
 OVERVIEW_KEY = "ledger/overview"
 STANDING_PREFIX = "ledger/standing/"  # + member ID: Standing.
 BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: a packed Batch, until it is archived.
 GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants and net transfers.
 WITHDRAWALS_PREFIX = "ledger/lane/"  # + account ID and partition index: the sum of the partition's withdrawals.
+POOLED_PREFIX = "ledger/pooled/"  # + account ID: the part of its withdrawals that went into pools.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
 TRANSFER_PREFIX = "ledger/transfer/"  # + source account ID and transfer ID: Transfer. Never deleted.
 TRANSFER_USAGE_PREFIX = "ledger/transfer-usage/"  # + source account ID: TransferUsage.
@@ -35,6 +36,7 @@ MEMBERS_PREFIX = "ledger/members/"
 CLOSED_BATCHES_PREFIX = "ledger/closed-batches/"
 PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by request ID.
 ADOPTED_TICKETS_KEY = "ledger/adopted-tickets"  # AdoptedTicket by hex ticket ID.
+POOL_TABLE_KEY = "ledger/pools"
 SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
 SEAL_PREFIX = "ledger/seal/"  # + request ID: a request ID of the log that closes it; see `closes`.
 CONTINUATION_PREFIX = "ledger/continuation/"  # + a first request ID and that of a continuation. Its value is empty.
@@ -69,6 +71,7 @@ class Head(Struct, frozen=True, array_like=True):
     rewound_sequence: int = 0
     rewound_at_s: float = 0.0
     process_id: bytes = b""  # Of the latest claim. A fenced process keeps it, and its requests.
+    pool_generation: int = 0  # Of a `PoolTable`. The log has all of the writer's draws on the pools that it lacks.
 
     @property
     def has_duties(self) -> bool:
@@ -108,6 +111,7 @@ class Summary(Struct, array_like=True):
     has_orphaned_charges: bool = False
     job_count: int = 0  # Of all members. This and the next field are 0 from a migration to the first checkpoint.
     row_count: int = 0  # Of accounts and members.
+    has_pools: bool = False
 
 
 class Segment(Struct, frozen=True, array_like=True):

@@ -10,9 +10,9 @@ from typing import Any
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, CheckpointEncoder, decode_state, encode_subsidized_ids
 from shardex.accounting.dispute_payers import DisputePayers
-from shardex.accounting.idle_accounts import IdleAccountRecaller
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
+from shardex.accounting.pool_publisher import PoolPublisher
 from shardex.accounting.standings import StandingPublisher
 from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
@@ -60,7 +60,7 @@ class Settler:
         self._store = store
         self._payer_index = PayerIndex(store)
         self._standings = StandingPublisher(store)
-        self._recaller = IdleAccountRecaller(store)
+        self._pools = PoolPublisher()
         self._convictions = convictions
         self._suspensions = suspensions
         self._disputes = create_dispute_table(store)
@@ -90,7 +90,6 @@ class Settler:
         await self._run_rounds()
         if self._state is not None:
             await self._standings.write_standings(self._get_checkpoint_conditions())
-            await self._recaller.write_recall(self._get_checkpoint_conditions())
 
     async def _run_rounds(self) -> None:
         max_size_bytes = MAX_ROUND_SIZE_BYTES
@@ -111,7 +110,7 @@ class Settler:
     async def _run_round(self, max_size_bytes: int) -> bool:
         """Apply batches until they total `max_size_bytes`, and return whether any remain."""
         roots = map(Selector, (layout.SUMMARY_KEY, layout.ARCHIVE_KEY, layout.REVISION_OFFSET_KEY, ROLLBACK_KEY))
-        snapshot = await self._store.read(HEADS_SELECTOR, *roots)
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.RECALL_PREFIX, is_prefix=True), *roots)
         await self._convictions.refresh()
         if self._suspended_member_ids:
             await self._suspensions.refresh()
@@ -148,6 +147,8 @@ class Settler:
         unchecked_ids = {each for each in (state.members if hashes else ()) if layout.hash_account_id(each) in hashes}
         aged_until_s = now_s if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
         state.settle_members(aged_until_s, held_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
+        if not has_backlog:
+            self._pools.update_table(state, snapshot)
         await self._write_checkpoint(state, transaction, layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int))
         return has_backlog
 
@@ -186,6 +187,7 @@ class Settler:
             get_last_sequences(snapshot) != summary.sequences
             or len(self._convictions.rows) != summary.conviction_count
             or summary.has_unrefunded_credit
+            or summary.has_pools
             or (summary.has_orphaned_charges and get_agreed_time_s(snapshot) > 0)
             or (self.is_leader and bool(self._suspended_member_ids - self._suspensions.rows.keys()))
             or now_s >= self._summary_changed_at_s + IDLE_CHECKPOINT_INTERVAL_S
@@ -204,7 +206,6 @@ class Settler:
             raise UnavailableError(f"another settler wrote a checkpoint after revision={self._summary_revision}")
         self._encoder = CheckpointEncoder(snapshot)
         await self._standings.load_stored()
-        self._recaller.forget_stored()
         state = decode_state(snapshot)
         state.start_recording_payments()
         return state
@@ -231,5 +232,4 @@ class Settler:
         self._unrefunded_member_ids = {key for key, member in state.members.items() if member.unrefunded_credit}
         self._payer_ids = state.payer_ids
         self._standings.update_standings(state.members)
-        self._recaller.update_accounts(state)
         self._refunds = {key: value for key, value in self._refunds.items() if state.members[key].unrefunded_credit}

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from shardex.accounting import layout
 from shardex.accounting.adoption import AdoptionHook, Suspect, adopt_writer, limit_checks
-from shardex.accounting.allowances import Allowances, Reservation
+from shardex.accounting.allowances import Allowances, Reservation, WithdrawalPlan
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.migration import require_supported_format
@@ -30,6 +30,7 @@ from shardex.errors import (
     VerificationError,
 )
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id, get_job_check_id
+from shardex.ledger.pools import PoolTable
 from shardex.ledger.records import RequestRecord, Resolution
 from shardex.ledger.request_id import compute_writer_id, create_request_id, parse_request_id
 from shardex.ledger.views import Standing
@@ -144,6 +145,7 @@ class LedgerWriter:
 
     async def _start_incarnation(self) -> None:
         await self._appender.claim_log()
+        self._allowances.pool_draws.claim_sequence = self._appender.head.sequence
         if self._is_fenced:
             await retry_until_available(self._drop_sealed_requests, RETRY_DELAY_S)
         self._is_fenced = False
@@ -413,12 +415,14 @@ class LedgerWriter:
         """Write the next batch, or finish the one whose commit was cancelled."""
         batch, updates = self._unfinished_commit = self._unfinished_commit or await self._prepare_commit()
         while not await self._appender.append_batch(batch, updates):
-            batch.withdrawals = {}  # Another gateway withdrew first; the next batch tries again.
+            # Another gateway withdrew first; the next batch tries again.
+            batch.withdrawals, batch.pool_withdrawals = {}, {}
             updates.clear()
             self._allowances.change_partition()
         self._unfinished_commit = None
         self._record_commit()
         self._allowances.add_withdrawals(batch.withdrawals)
+        self._allowances.pool_draws.add_logged_draws(self._appender.head.sequence, batch.pool_draws)
         for closed in batch.closed_checks:
             check_id = get_check_id(closed.resolution)
             # A remainder that ended during the commit needs the resolution once more.
@@ -451,14 +455,16 @@ class LedgerWriter:
     async def _prepare_commit(self) -> tuple[Batch, dict[str, Update]]:
         self._fund_requests()
         try:
-            withdrawals, updates = await self._allowances.plan_withdrawals()
+            plan = await self._allowances.plan_withdrawals()
         except UnavailableError as error:
             logger.warning("reading the accounts failed: %s", error)
-            withdrawals, updates = {}, {}
+            plan = WithdrawalPlan()
         batch = self._build_batch()
-        batch.withdrawals = withdrawals
+        batch.withdrawals, batch.pool_withdrawals = plan.credits, plan.pool_credits
+        batch.pool_draws = self._allowances.take_pool_draws()
+        self._appender.pool_generation = self._allowances.pool_draws.generation
         self._appender.recalled_account_ids = self._allowances.list_starved_account_ids()
-        return batch, updates
+        return batch, plan.updates
 
     def _fund_requests(self) -> None:
         """Queue, in order, the unfunded records whose reservation has ended, and start those of the others."""
@@ -536,8 +542,15 @@ class LedgerWriter:
         self._ring.record_own_write(self._committed_at_s)
 
     async def _poll_store(self) -> None:
-        selectors = self._ring.list_selectors()
-        snapshot = await self._store.read(*selectors, Selector(layout.RECALL_PREFIX, is_prefix=True))
+        allowances = self._allowances  # A table that was read for one incarnation may precede a rollback.
+        snapshot = await self._store.read(
+            *self._ring.list_selectors(),
+            Selector(layout.RECALL_PREFIX, is_prefix=True),
+            Selector(layout.POOL_TABLE_KEY, min_revision=allowances.pool_table_revision + 1),
+        )
+        if revision := layout.get_revision(snapshot, layout.POOL_TABLE_KEY):
+            table = layout.decode_entry(snapshot, layout.POOL_TABLE_KEY, PoolTable)
+            allowances.apply_pool_table(table, revision, self.writer_id)
         recalls = layout.decode_entries(snapshot, layout.RECALL_PREFIX, list[str])
         recalls.pop(self.writer_id, None)
         self._allowances.select_returns(sorted(set().union(*recalls.values())))

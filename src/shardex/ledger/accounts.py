@@ -35,6 +35,17 @@ class Account(Struct, array_like=True):
     fenced_credit: int = 0  # What recent fences have returned; not cumulative.
     fenced_at_s: int = 0  # Unix time of the latest of them.
     borrowed_credit: int = 0  # What fenced writers charged without a withdrawal, for output that they had sent.
+    pooled_credit: int = 0  # What writers have withdrawn for pools; see `pools`.
+    pool_credit: int = 0  # What is left of that; not cumulative.
+    pool_limit: int = 0  # From the pool's opening until its return.
+
+    @property
+    def has_pool(self) -> bool:
+        return bool(self.pool_credit or self.pool_limit)
+
+    @property
+    def allowance_credit(self) -> int:
+        return sum(self.allowances.values()) + self.pool_credit
 
     def compute_balance(self, funding: Funding) -> int:
         return self._compute_income(funding) - self.spent_credit
@@ -58,10 +69,14 @@ class Account(Struct, array_like=True):
         return self.fenced_credit if now_s < self.fenced_at_s + FENCED_CREDIT_TIMEOUT_S else 0
 
     def return_allowance(self, writer_id: str, fenced_at_s: int) -> None:
-        if credit := self.allowances.pop(writer_id, 0):
-            self.returned_credit += credit
-            if fenced_at_s:
-                self.fenced_credit, self.fenced_at_s = self.get_fenced_credit(fenced_at_s) + credit, fenced_at_s
+        credit = self.allowances.pop(writer_id, 0)
+        self.returned_credit += credit
+        if fenced_at_s and (held_credit := credit + self.pool_limit):  # The writer may have unlogged draws.
+            self.fenced_credit, self.fenced_at_s = self.get_fenced_credit(fenced_at_s) + held_credit, fenced_at_s
+
+    def return_pool(self) -> None:
+        self.returned_credit += self.pool_credit
+        self.pool_credit = self.pool_limit = 0
 
     def _compute_income(self, funding: Funding) -> int:
         return funding.granted_credit + self.settled_credit + self.refunded_credit

@@ -66,6 +66,8 @@ class Batch(Struct, array_like=True):
     sent_request_ids: list[str] = []  # Their provisional charges are final.
     orphaned_request_ids: list[str] = []  # The writer cannot learn whether their answers were sent.
     fenced_at_s: int = 0  # Unix time. Set if `closed_writer_id` was fenced, and so may still have requests to charge.
+    pool_withdrawals: dict[str, int] = {}  # From each account into its pool.
+    pool_draws: dict[str, int] = {}  # From each account's pool into the writer's allowance.
 
 
 def get_check_id(record: Receipt | Resolution) -> CheckId:

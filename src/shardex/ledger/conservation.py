@@ -19,7 +19,7 @@ def check_conservation(state: LedgerState, fundings: Mapping[str, Funding], revi
     totals = {
         "treasury": state.accounts[TREASURY_ACCOUNT_ID].compute_balance(compute_treasury_funding(fundings.values())),
         "accounts": sum(account.compute_withdrawable_credit(funding) for account, funding in accounts.values()),
-        "allowances": sum(sum(account.allowances.values()) for account, _ in accounts.values()),
+        "allowances": sum(account.allowance_credit for account, _ in accounts.values()),
         "pending": sum(member.pending_credit for member in state.members.values()),
         "unrefunded": sum(member.unrefunded_credit for member in state.members.values()),
     }
@@ -33,7 +33,7 @@ def check_conservation(state: LedgerState, fundings: Mapping[str, Funding], revi
 
 
 def _list_account_violations(account_id: str, account: Account, funding: Funding) -> Iterator[str]:
-    allowance_credit = sum(account.allowances.values())
+    allowance_credit = account.allowance_credit
     accounted_credit = account.spent_credit + account.returned_credit + allowance_credit - account.borrowed_credit
     if accounted_credit != funding.withdrawn_credit:
         yield (
@@ -42,8 +42,7 @@ def _list_account_violations(account_id: str, account: Account, funding: Funding
         )
     # The credit that repays a loan may still be in other writers' allowances.
     unreturned_credit = min(account.borrowed_credit, allowance_credit)
-    lowest_credit = min(
-        [account.compute_withdrawable_credit(funding) + unreturned_credit, *account.allowances.values()]
-    )
+    withdrawable_credit = account.compute_withdrawable_credit(funding) + unreturned_credit
+    lowest_credit = min([withdrawable_credit, account.pool_credit, *account.allowances.values()])
     if lowest_credit < 0:
         yield f"account_id={account_id} is overdrawn by {-lowest_credit}"

@@ -112,6 +112,8 @@ class PackedBatch(Struct, array_like=True, gc=False):
     sent_request_ids: list[_PackedId]
     orphaned_request_ids: list[_PackedId]
     fenced_at_s: int
+    pool_withdrawals: dict[str, int]
+    pool_draws: dict[str, int]
 
 
 class _RequestPrefix(Struct, array_like=True, gc=False):
@@ -183,6 +185,8 @@ def pack_batch(batch: Batch) -> PackedBatch:
         list(map(_pack_id, batch.sent_request_ids)),
         list(map(_pack_id, batch.orphaned_request_ids)),
         batch.fenced_at_s,
+        batch.pool_withdrawals,
+        batch.pool_draws,
     )
 
 
@@ -321,6 +325,8 @@ class Unpacker:
             _unpack_ids(batch.sent_request_ids),
             _unpack_ids(batch.orphaned_request_ids),
             batch.fenced_at_s,
+            batch.pool_withdrawals,
+            batch.pool_draws,
         )
 
     def unpack_request(self, request: PackedRequest) -> RequestRecord:

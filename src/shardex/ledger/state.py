@@ -23,6 +23,7 @@ from shardex.ledger.packing import (
     unpack_id,
 )
 from shardex.ledger.payers import Payments
+from shardex.ledger.pools import PoolTable
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S, ProvisionalCharge, create_provisional_charge
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome
 
@@ -49,6 +50,7 @@ class LedgerState:
         # By writer ID, then request ID.
         self.provisional_charges: dict[str, dict[str, ProvisionalCharge]] = collections.defaultdict(dict)
         self.adopted_tickets = AdoptedTickets()
+        self.pool_table = PoolTable()
         self._is_recording_payments = False
 
     def start_recording_payments(self) -> None:
@@ -75,6 +77,12 @@ class LedgerState:
             for charge in self.provisional_charges[batch.closed_writer_id].values():
                 charge.is_orphaned = True
         for account_id, credit in batch.withdrawals.items():
+            self.accounts[account_id].add_allowance(writer_id, credit)
+        for account_id, credit in batch.pool_withdrawals.items():
+            self.accounts[account_id].pooled_credit += credit
+            self.accounts[account_id].pool_credit += credit
+        for account_id, credit in batch.pool_draws.items():
+            self.accounts[account_id].pool_credit -= credit
             self.accounts[account_id].add_allowance(writer_id, credit)
         self.active_account_ids.update(batch.withdrawals)
         max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
