@@ -15,6 +15,7 @@ import asyncio
 import collections
 import itertools
 import json
+import operator
 import os
 import random
 import re
@@ -46,12 +47,18 @@ def fetch_json(cluster, path):
         return json.load(response)
 
 
-def count_failovers(cluster):
-    count = 0
+def count_events(cluster):
+    """Return the gateways' failovers and refusals so far, by metric name."""
+    counts = collections.Counter()
     for url in cluster["api_urls"]:
         with urllib.request.urlopen(url + "/metrics") as response:
-            count += int(re.search(rb"^\w*failovers_total (\d+)", response.read(), re.MULTILINE)[1])
-    return count
+            pattern = r"^shardex_((?:failovers|refusals)\w*)_total (\d+)"
+            counts.update({name: int(count) for name, count in re.findall(pattern, response.read().decode(), re.M)})
+    return counts
+
+
+def list_gateway_cpu_s(cluster):
+    return [sum(psutil.Process(node["pid"]).cpu_times()[:2]) for node in cluster["nodes"] if node["role"] == "gateway"]
 
 
 def measure_memory(cluster):
@@ -217,16 +224,18 @@ def main():
                 reference_per_s = 0.0
                 for relative_phase in arguments.phases:
                     phase = resolve_rates(relative_phase, reference_per_s)
+                    event_counts, cpu_times_s = count_events(cluster), list_gateway_cpu_s(cluster)
                     report = run_phase(cluster_path, cluster, phase, bench_arguments)
-                    print(format_report(phase, report), report["error_counts"] or "", flush=True)
+                    print(format_report(phase, report), report["error_counts"] or "")
+                    cpu_times_s = [
+                        round(each, 1) for each in map(operator.sub, list_gateway_cpu_s(cluster), cpu_times_s)
+                    ]
+                    print(f"{dict(count_events(cluster) - event_counts)}; gateway CPU s {cpu_times_s}", flush=True)
                     if "+" not in phase and phase.count(":") == 2:
                         reference_per_s = report["on_time_per_s"]
                     if arguments.series:
                         print(*("{on_time_count}/{offered_count}".format(**second) for second in report["series"]))
-                print(
-                    f"failovers {count_failovers(cluster)}; PSS MiB {measure_memory(cluster)};",
-                    f"audits {fetch_json(cluster, '/v1/audits')}",
-                )
+                print(f"PSS MiB {measure_memory(cluster)}; audits {fetch_json(cluster, '/v1/audits')}")
                 convicted_ids = {
                     member["id"]
                     for member in fetch_json(cluster, "/v1/members")["data"]

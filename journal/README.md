@@ -28,6 +28,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One feedback limit on a gateway's admitted work](admission.md), partly superseded by [cost-model](cost-model.md)
 - [Keeping the peak under a 3x overload](overload.md), partly superseded by [cost-model](cost-model.md)
 - [Why a co-op on separate machines missed deadlines while its cores idled](slow-machines.md), partly superseded by [cost-model](cost-model.md)
+- [Routing around busy machines](busy-machines.md)
 - [Routes by measured speed](routes-by-speed.md), partly superseded by [lasting-chains](lasting-chains.md)
 - [A tenth of the members paused at 80% of the peak](paused-members.md)
 - [Sixteen streams on one machine](shared-machine-batches.md)

@@ -7,8 +7,9 @@
 | Mean step time of the members selected for a large block, where a uniform choice gives 0.25 s | 0.116 s | 0.130 s |
 | Tokens before a stream leaves a busy first member | Under 8 | 10 |
 
-**Cause.** Not established. The candidates for a block are now the holders of consecutive chains, and one detector replaced the separate monitor of slow members.
+**Causes.** Chains are arranged at random, so four consecutive ones more often have only slow holders of a block. And the detector pinged a slow route's members
+only as often as it pings a late step's, which is less often the slower the route is: five answers took over 4 s.
 
-**Not fixed.** Neither was measured on real processes. The earlier test's cases of a member that withholds its answers, and of a queued prompt, have no counterpart.
+**Fix.** A block has five candidates, which need at most 18 of a member's 24 links. A slow route's members are pinged every 0.2 s. [Slow machines](../busy-machines.md) has the new rule and its figures.
 
-**Tests.** `test_routes_nearly_halve_the_mean_step_time` and `test_stream_leaves_a_busy_first_member_within_8_tokens` are the expected failures, with the earlier limits.
+**Tests.** `test_routes_prefer_fast_members_and_every_member_gets_work` and the case `busy first member` in `tests/gateway/test_watchdog.py` have their earlier limits again.

@@ -301,7 +301,6 @@ def test_frame_takes_the_most_urgent_steps_and_the_others_follow_a_hop_later():
     assert queue.get_due_s(0.1) == float("inf")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="brief-stall-refuses-requests: 2 requests get 429")
 def test_stall_within_the_first_token_deadline_refuses_nothing(simulate):
     simulation, options = simulate(model_count=2, core_count=2.0, slowdown=3.0), {"account_id": "a", **SHORT}
     simulation.offer_load(25, 5, **options)

@@ -4,8 +4,6 @@ import collections
 import statistics
 from unittest import mock
 
-import pytest
-
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.gateway.scheduler.routing import speed
 from tests.gateway.test_attempt import Chain
@@ -31,17 +29,10 @@ def test_routes_prefer_fast_members_and_every_member_gets_work():
     router, directory = create_timed_router(get_mixed_step_time_s)
     routes = select_routes(router)
     members = [member for route in routes for member in route.members]
-    assert statistics.mean(map(get_mixed_step_time_s, members)) < 0.135  # A uniform choice gives 0.25.
+    assert statistics.mean(map(get_mixed_step_time_s, members)) < 0.13  # A uniform choice gives 0.25.
     assert set(members) == set(directory.members.values())
     assert max(len(member.linked_ids) for member in members) < MAX_LINK_COUNT
     assert not any(routes[-1].relayed_edges[1:-1])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-members-keep-more-work: the mean is 0.1303 s")
-def test_routes_nearly_halve_the_mean_step_time():
-    router, _ = create_timed_router(get_mixed_step_time_s)
-    members = [member for route in select_routes(router) for member in route.members]
-    assert statistics.mean(map(get_mixed_step_time_s, members)) < 0.13
 
 
 def test_member_cannot_choose_its_neighbours_by_its_step_time():

@@ -249,7 +249,7 @@ async def run_stream(
     admission.limit.has_room = lambda *_: not is_overloaded
     attempt = mock.Mock(model=model, members=members, issued_count=1, committed_count=0, ended=loop.create_future())
     attempt.issued_at_s, attempt.end = loop.time(), attempt.ended.set_result
-    router = mock.Mock(count_preferred_members=lambda _: int(has_alternative))
+    router = mock.Mock(count_preferred_members=lambda _: int(has_alternative), get_loaders=lambda _: [])
     watchdog = Watchdog(types.SimpleNamespace(members={}), router, admission.planner, {attempt: job})
     tasks = asyncio.gather(watchdog.run(), admission.run())
     while job.token_count < TOKEN_COUNT and not attempt.ended.done():
@@ -269,7 +269,7 @@ async def run_stream(
     ("delays_s", "step_s", "options", "expected_indices", "expected_counts"),
     [
         pytest.param([0, 0, 0.1, 0], 0.5, {}, [2], range(8), id="busy machine"),
-        pytest.param([0.2, 0, 0, 0], 0.5, {}, [0], range(12), id="busy first member"),
+        pytest.param([0.2, 0, 0, 0], 0.5, {}, [0], range(8), id="busy first member"),
         pytest.param([0, 0, 0.2, 0], 0.4, {"round_trip_s": 1e-4}, [2], range(12), id="loopback"),
         pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 40}, [2], range(60, 70), id="slack is used first"),
         pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 60}, [2], [TOKEN_COUNT], id="slack suffices"),
@@ -278,7 +278,9 @@ async def run_stream(
         pytest.param([0, 0, 0.1, 0], 0.5, {"is_overloaded": True}, [2], [TOKEN_COUNT], id="no room elsewhere"),
         pytest.param([0, 0, 0, 0], 0.5, {}, [], [TOKEN_COUNT], id="delayed steps implicate no neighbour"),
         pytest.param([0.1] * 4, 0.5, {}, [], [TOKEN_COUNT], id="general overload"),
-        pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {}, [], [TOKEN_COUNT], id="uneven waits for busy cores"),
+        pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {"round_trip_s": 1e-4}, [], [TOKEN_COUNT], id="shared busy cores"),
+        pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {}, [2], range(8), id="separate busy machines"),
+        pytest.param([0, 0.1, 0.1, 0], 0.5, {}, [1, 2], range(8), id="half of the machines are busy"),
     ],
 )
 @run_in_virtual_time
@@ -288,10 +290,3 @@ async def test_only_a_slow_member_is_avoided_and_only_a_stream_at_risk_fails_ove
     avoided_indices, token_count = await run_stream(model, delays_s, step_s, **options)
     assert avoided_indices == expected_indices
     assert token_count in expected_counts
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-members-keep-more-work: it leaves after 10 tokens")
-@run_in_virtual_time
-async def test_stream_leaves_a_busy_first_member_within_8_tokens(model):
-    _, token_count = await run_stream(model, [0.2, 0, 0, 0], step_s=0.5)
-    assert token_count < 8

@@ -4,6 +4,7 @@
 the scheduler's load, plus a part of its account's and of its model's. So the busiest of those reach the limit first.
 **Pressure** is a measured delay divided by its target. The limit falls while it is above 1, and otherwise rises.
 Below BURST_PRESSURE it starts its fall above the admitted level, so a brief delay refuses nothing.
+A delay that no rise in requests explains is a **stall**, which refusals would not shorten, until it has lasted.
 """
 
 from collections import Counter, defaultdict
@@ -14,6 +15,9 @@ BURST_LEVEL = 2.6  # Beyond it, the limit is at most twice the recent peak, whic
 OWN_LOAD_WEIGHT = 0.3  # Of the account's load and of the model's, in a level.
 GAIN_PER_S = 0.4  # The relative change of the limit, per relative error of the pressure.
 BURST_PRESSURE = 1.4  # Above it, the limit is also divided by the square of the excess, for as long as that lasts.
+MAX_STALL_S = 2.0
+SURGE_FACTOR = 2.0  # Of the rate of requests over about half a second, to that over about five.
+_RATE_HALF_LIVES_S = 0.5, 5.0
 _MAX_PRESSURE_RATIO = 4.0
 _PEAK_HALF_LIFE_S = 5.0
 _UNITS_PER_CORE = 1_000_000  # Loads are summed as integers, so that each sum returns to 0.
@@ -28,9 +32,13 @@ class LoadLimit:
         self._admitted_level = 0.0  # The highest since the last update.
         self._peak_level = 0.0
         self._excess_pressure = 1.0
+        self._request_count = 0  # Since the last update.
+        self._rates_per_s = [0.0] * len(_RATE_HALF_LIVES_S)
+        self._stall_s = 0.0  # For how long the pressure has been above 1.
 
     def has_room(self, manifest_id: str, account_id: str) -> bool:
         """The request's own size does not count, so that small requests cannot starve a large one."""
+        self._request_count += 1
         own_load = self._loads[manifest_id, None] + self._loads[None, account_id]
         level = (1 + self._total_load + OWN_LOAD_WEIGHT * own_load) / _UNITS_PER_CORE
         if level > min(self.max_level, max(MIN_LEVEL, self.max_level / self._excess_pressure**2)):
@@ -56,7 +64,9 @@ class LoadLimit:
         else:
             self._account_ids[manifest_id].discard(account_id)
 
-    def update_limit(self, pressure: float, elapsed_s: float) -> None:
+    def update_limit(self, pressure: float, elapsed_s: float, is_refusing: bool = False) -> None:
+        if self._detect_stall(pressure, elapsed_s) and not is_refusing:
+            pressure = 1.0
         admitted_level, self._admitted_level = self._admitted_level, 0.0
         self._peak_level = max(admitted_level, self._peak_level * 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S))
         self._excess_pressure = max(1, pressure / BURST_PRESSURE)
@@ -68,3 +78,12 @@ class LoadLimit:
             return  # A lower limit would not end the running requests sooner, and would delay the recovery.
         factor = min(_MAX_PRESSURE_RATIO, max(1 / _MAX_PRESSURE_RATIO, pressure)) ** (-GAIN_PER_S * elapsed_s)
         self.max_level = max(MIN_LEVEL, min(factor * self.max_level, ceiling))
+
+    def _detect_stall(self, pressure: float, elapsed_s: float) -> bool:
+        rate_per_s, self._request_count = self._request_count / elapsed_s, 0
+        self._rates_per_s = recent_per_s, usual_per_s = [
+            rate_per_s + (previous_per_s - rate_per_s) * 0.5 ** (elapsed_s / half_life_s)
+            for previous_per_s, half_life_s in zip(self._rates_per_s, _RATE_HALF_LIVES_S, strict=True)
+        ]
+        self._stall_s = self._stall_s + elapsed_s if pressure > 1 else 0.0
+        return 0 < self._stall_s < MAX_STALL_S and recent_per_s < SURGE_FACTOR * usual_per_s

@@ -63,9 +63,7 @@ _CONGESTED_LOAD_SHARE = 0.3
 # One slow machine in 15 delays a third of all routes, which refusals would not relieve. Busy cores delay nearly all.
 _DELAYED_LOAD_SHARE = 0.75
 _MAX_PRESSURE_SPREAD = 2.0
-# Beyond this, a route's members are not on the scheduler's machine. Few of its delays are then shared.
-_MIN_REMOTE_NETWORK_S = 0.002
-_REMOTE_PRESSURE_TOLERANCE = 1.4
+_REMOTE_PRESSURE_TOLERANCE = 1.4  # Few delays of remote routes are shared.
 _LOCAL_PRESSURE_FACTOR = 1.25  # Members that wait for the same cores as a gateway delay its requests before admission.
 _MIN_HEALTHY_ROUTE_SHARE = 1 / 3  # With fewer, the faults are probably those of an overload.
 _RESERVED_TOKEN_COUNT = 128  # A stream's cost is that of the middle of its next so many tokens.
@@ -170,7 +168,7 @@ class Planner:
         route = self._get_route(job, members, now_s)
         utilization = route.predict_utilization(job, self._shared_delay_s)
         is_probe = utilization > 1 and self._job_counts[job.manifest_id] < MIN_JOB_COUNT and route.admits_probe(job)
-        return RouteRating(1.0 if is_probe else utilization, route.compute_fill())
+        return RouteRating(1.0 if is_probe else utilization, route.compute_fill(self._shared_delay_s))
 
     def compute_route_slack_s(self, job: Reservation, now_s: float) -> float:
         """Return how long a new request may wait for a route, and have its first token within the configured time."""
@@ -320,7 +318,7 @@ class Planner:
             elif route.prompts or route.streams:
                 load = sum([job.load for job in (*route.prompts, *route.streams)])
                 is_healthy = all(member.is_healthy(now_s) for member in route.members)
-                samples.append(_Sample(route.pressure, load, is_healthy, route.network_s >= _MIN_REMOTE_NETWORK_S))
+                samples.append(_Sample(route.pressure, load, is_healthy, route.is_remote))
                 cycle_s += 0.0 if route.costs.is_compute_bound else route.compute_frame_s()
                 latency_sum_s += len(route.streams) * (route.network_s + route.latency_s)
                 stream_count += len(route.streams)
@@ -331,7 +329,7 @@ class Planner:
         for route in self.routes.values():
             self._update_pacing(route)
         self.pressure = max(self._measure_loop_pressure(elapsed_s, loop_delay_s), _find_shared_pressure(samples))
-        self.limit.update_limit(self.pressure, elapsed_s)
+        self.limit.update_limit(self.pressure, elapsed_s, self.is_overloaded)
 
     def _get_route(self, job: Reservation, members: Sequence[MemberState], now_s: float) -> RouteLoad:
         key = (job.manifest_id, *members)

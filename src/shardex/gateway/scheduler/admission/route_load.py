@@ -22,7 +22,7 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 # Shares of the token interval.
 FILLED_STEP_SHARE = 0.25  # A chain whose streams take this long to compute is passed over while another has room.
 FRAME_BUDGET_SHARE = 0.35  # The token budget: more streams are divided among frames, which overlap along the chain.
-MAX_STEP_SHARE = 0.85  # No stream is admitted beyond it.
+MAX_STEP_SHARE = 0.95  # No stream is admitted beyond it.
 TARGET_STEP_SHARE = 0.72  # Beyond it, the route is slow.
 # Shares of a first token's timeout.
 FILLED_PROMPT_SHARE = 0.15
@@ -35,6 +35,7 @@ FILLED_JOB_COUNT = MAX_LAG_JOB_COUNT // 2  # The audit window keeps room for a f
 _HOLD_TOKEN_COUNT = 50
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
 _MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
+_MIN_REMOTE_NETWORK_S = 0.002  # Beyond it, the members do not share the scheduler's cores.
 _HALF_LIFE_S = 1.0  # Of measurements. The time left over from earlier tokens covers a shorter slowdown.
 
 
@@ -96,6 +97,7 @@ class RouteLoad:
         self.costs = costs
         round_trip_s = min(_MAX_ROUND_TRIP_S, statistics.median_low([member.round_trip_s for member in members]))
         self.network_s = (len(members) + 1) * round_trip_s / 2
+        self.is_remote = self.network_s >= _MIN_REMOTE_NETWORK_S
         self.prompts: dict[Reservation, None] = {}  # The jobs without a token; an ordered set, as is the next.
         self.streams: dict[Reservation, None] = {}
         self.queue = FrameQueue[tuple[Reservation, Callable[[], None]]]()
@@ -127,11 +129,16 @@ class RouteLoad:
         del (self.prompts if job.prompt else self.streams)[job]
         self._add_member_loads(job, -1)
 
-    def compute_fill(self) -> float:
-        """Return 1 or more if further jobs should go to another chain."""
-        max_step_s = FILLED_STEP_SHARE * self.costs.token_interval_s / self.costs.block_count
+    def compute_fill(self, shared_delay_s: float) -> float:
+        """Return 1 or more if further jobs should go to another chain. A slow machine's delay counts as work."""
+        filled_s, block_count = FILLED_STEP_SHARE * self.costs.token_interval_s, self.costs.block_count
+        delay_s = max(0.0, self.step_delay_s - shared_delay_s) if self.is_remote else 0.0
         return max(
-            max(load.step_s / max_step_s, load.prompt_share / FILLED_PROMPT_SHARE, load.job_count / FILLED_JOB_COUNT)
+            max(
+                (block_count * load.step_s + delay_s) / filled_s,
+                load.prompt_share / FILLED_PROMPT_SHARE,
+                load.job_count / FILLED_JOB_COUNT,
+            )
             for load in (member.load for member in self.members)
         )
 

@@ -10,6 +10,7 @@ from shardex.audit.probation import StakeWindow
 from shardex.chain.layout import BlockKey, JobSize
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
+from shardex.gateway.scheduler.routing.delays import PingDelays
 from shardex.gateway.scheduler.routing.failures import FailureHistory
 from shardex.gateway.scheduler.routing.speed import StepTimes
 from shardex.transport.connection import Connection
@@ -52,6 +53,7 @@ class MemberState:
         self.partition_id = ""  # Empty unless this scheduler owns the member.
         self.linked_ids: frozenset[str] = frozenset()
         self.load = MemberLoad()
+        self.delays = PingDelays()
         self.failures = FailureHistory()
         self.lag = LagWindow()
         self.stake = StakeWindow()

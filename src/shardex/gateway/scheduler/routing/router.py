@@ -83,6 +83,9 @@ class Router:
         loaders = self._directory.loaders[key]
         return any(self._is_available(member) and member not in route_members for member in loaders)
 
+    def get_loaders(self, key: BlockKey) -> list[MemberState]:
+        return self._directory.loaders[key]
+
     def count_preferred_members(self, key: BlockKey) -> int:
         self._now_s = get_monotonic_s()
         return sum(map(self._is_preferred, self._directory.loaders[key]))
@@ -212,7 +215,9 @@ class Router:
         if preferred := [member for member in available if self._is_preferred(member)]:
             return preferred
         # One that refuses every job has the least load, and would get every retry.
-        return [min(available, key=lambda member: member.backed_off_at_s)] if self._is_retry else available
+        if self._is_retry:
+            return [min(available, key=lambda member: member.backed_off_at_s)]
+        return [min(available, key=lambda member: member.delays.get_mean_s(self._now_s) or 0.0)]
 
     def _is_available(self, member: MemberState) -> bool:
         return not member.is_unresponsive and member.lag.has_room()

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from shardex.clock import get_monotonic_s
 
 MAX_SAMPLE_AGE_S = 1800.0
-CANDIDATE_COUNT = 4  # The holders of consecutive chains. More would need more than MAX_LINK_COUNT links.
+CANDIDATE_COUNT = 5  # The holders of consecutive chains. More would need more than MAX_LINK_COUNT links.
 MIN_WEIGHT = 0.05  # Beside 1 for the fastest candidate, so that the slowest still earns.
 _WEIGHT_EXPONENT = 3
 _SAMPLE_COUNT = 16

@@ -6,7 +6,7 @@ neighbour, and every timeout grows with the delay that all members share, so an 
 | Finding | New requests | A running attempt moves |
 |---|---|---|
 | Silent: a ping is unanswered | Avoid the member | Once waiting longer would cost more than moving, or its deadline |
-| Slow: it answers much later than its route | Avoid it for AVOIDANCE_DURATION_S | If it would be late, and gains |
+| Slow: its mean answer is later than the fast members' | Avoid it for AVOIDANCE_DURATION_S | If it would be late, and gains |
 | Stalled: it answers, but a step does not advance | Avoid it, or relay its edges | At once |
 """
 
@@ -14,8 +14,6 @@ import asyncio
 import collections
 import dataclasses
 import enum
-import math
-import statistics
 import weakref
 from collections.abc import Mapping
 from typing import NoReturn
@@ -24,7 +22,7 @@ from shardex.chain.messages import JobProgress, Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.scheduler.admission.planner import Planner
-from shardex.gateway.scheduler.admission.route_load import Reservation
+from shardex.gateway.scheduler.admission.route_load import Reservation, RouteLoad
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import Router
@@ -44,14 +42,14 @@ SILENCE_SLACK_SHARE = 0.6  # Of the time that a move would leave until the next 
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
-MAX_DELAY_SHARE = 1 / 6  # Of the token interval, by which a member's answers may be later than its route's.
-SHARED_DELAY_FACTOR = 6  # This multiple of the route's delay is added, because waits for a busy core vary widely.
-MIN_MOVE_INTERVAL_S = 0.25  # Between two streams' moves, so that the recomputation budget shows the first.
-AVOIDANCE_DURATION_S = 30.0
+# A slow member's delay exceeds this share of the token interval, plus a multiple of the fast members' delay.
+MAX_DELAY_SHARE = 0.04
+REMOTE_DELAY_FACTOR = 2
+LOCAL_DELAY_FACTOR = 8  # Members that wait for the same cores differ widely by chance.
+AVOIDANCE_DURATION_S = 10.0  # Since the latest finding.
+DELAY_SAMPLE_INTERVAL_S = 0.2
 MIN_SLACK_S = 3.0  # A stream that is further ahead of its deadlines waits for a slow member to recover.
 LATE_MOVE_FACTOR = 1.75  # A stream that a move cannot keep on time moves only if its steps take this many intervals.
-_DELAY_SAMPLE_COUNT = 5
-_DELAY_MEMORY_S = 5.0
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
@@ -94,14 +92,11 @@ class Watchdog:
         self._planner = planner
         self._jobs = jobs
         self._ping_after_s = MIN_PING_AFTER_S
-        self._delays_s: dict[MemberState, list[float]] = {}  # Of its latest answers, beyond the network's round trip.
         self._slow_members: dict[MemberState, tuple[float, float]] = {}  # Until when, and its excess delay.
         self._pinged_at_s: dict[MemberState, float] = {}  # Until the answer.
-        self._answered_at_s: dict[MemberState, float] = {}
         self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
-        self._moved_at_s = -math.inf
         self._diagnosed_attempts: set[Attempt] = set()
         self._progress = weakref.WeakKeyDictionary[Attempt, _Progress]()
 
@@ -121,11 +116,7 @@ class Watchdog:
                     if attempt.issued_at_s <= late_before_s and not attempt.ended.done():
                         self._inspect_attempt(attempt, job, now_s)
                 self._find_slow_members(now_s)
-                if (
-                    self._slow_members
-                    and now_s >= self._moved_at_s + MIN_MOVE_INTERVAL_S
-                    and self._planner.can_afford_move()
-                ):
+                if self._slow_members and self._planner.can_afford_move():
                     self._move_urgent_stream(now_s)
 
     def fail_attempt(self, attempt: Attempt, cause: FailoverCause, reason: str) -> None:
@@ -133,28 +124,31 @@ class Watchdog:
         attempt.end(UnavailableError(reason))
 
     def _find_slow_members(self, now_s: float) -> None:
+        """Compare the members of the slow routes, and those that could replace a slow one."""
         self._slow_members = {member: entry for member, entry in self._slow_members.items() if now_s < entry[0]}
+        routes: dict[MemberState, RouteLoad] = {}
         for route in self._planner.routes.values():
-            if not (route.is_slow and route.streams):
-                continue
-            for member in route.members:
-                self._ping_member(member, now_s)
-            samples = [self._delays_s.get(member, ()) for member in route.members]
-            if min(map(len, samples)) < _DELAY_SAMPLE_COUNT:
-                continue
-            # A member counts by its second fastest answer, since passes and page faults delay single ones.
-            delays_s = [sorted(each)[1] for each in samples]
-            median_s = statistics.median_low(map(statistics.median_high, samples))
-            for member, delay_s in zip(route.members, delays_s, strict=True):
-                if delay_s - median_s > MAX_DELAY_SHARE * route.costs.token_interval_s + SHARED_DELAY_FACTOR * median_s:
-                    self._slow_members[member] = now_s + AVOIDANCE_DURATION_S, delay_s - median_s
-                    member.backoff_until_s = max(member.backoff_until_s, now_s + AVOIDANCE_DURATION_S)
+            if route.is_slow and route.streams:
+                manifest_id = next(iter(route.streams)).manifest_id
+                for block_index, member in enumerate(route.members):
+                    routes[member] = route
+                    if member in self._slow_members:
+                        routes |= dict.fromkeys(self._router.get_loaders((manifest_id, block_index)), route)
+        for member in routes:
+            self._ping_member(member, now_s, DELAY_SAMPLE_INTERVAL_S)
+        delays_s = {member: delay_s for member in routes if (delay_s := member.delays.get_mean_s(now_s)) is not None}
+        fast_delay_s = sorted(delays_s.values())[len(delays_s) // 4] if delays_s else 0.0
+        for member, delay_s in delays_s.items():
+            factor = REMOTE_DELAY_FACTOR if routes[member].is_remote else LOCAL_DELAY_FACTOR
+            if delay_s > MAX_DELAY_SHARE * routes[member].costs.token_interval_s + factor * fast_delay_s:
+                self._slow_members[member] = now_s + AVOIDANCE_DURATION_S, delay_s - fast_delay_s
+                member.backoff_until_s = max(member.backoff_until_s, now_s + AVOIDANCE_DURATION_S)
 
     def _move_urgent_stream(self, now_s: float) -> None:
         moves = []
         for attempt, job in self._jobs.items():
-            route, slack_s = job.route, job.get_deadline_s() - now_s
-            if route is None or not route.is_slow or slack_s >= MIN_SLACK_S:
+            route = job.route
+            if route is None or not route.is_slow or (slack_s := job.get_deadline_s() - now_s) >= MIN_SLACK_S:
                 continue
             remaining_count = job.max_tokens - job.token_count
             if job.prompt or remaining_count * (route.latency_s - job.costs.token_interval_s) <= max(0.0, slack_s):
@@ -167,7 +161,6 @@ class Watchdog:
                     if is_earlier and self._router.count_preferred_members((job.manifest_id, block_index)):
                         moves.append((slack_s, attempt, member))
         if moves:
-            self._moved_at_s = now_s
             _, attempt, member = min(moves, key=lambda move: move[0])
             self.fail_attempt(
                 attempt, FailoverCause.SLOW, f"member_id={member.member_id} is too slow for the deadlines"
@@ -184,7 +177,7 @@ class Watchdog:
                     self.fail_attempt(attempt, FailoverCause.SILENT, f"member_id={member.member_id} does not answer")
                     return
                 awaits_silent_member = True
-            self._ping_member(member, now_s)
+            self._ping_member(member, now_s, self._ping_after_s)
         if awaits_silent_member:
             return  # A diagnosis would relay the edges of its healthy neighbours.
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
@@ -220,8 +213,8 @@ class Watchdog:
             return MIN_STEP_TIMEOUT_S + shared_s + STALLED_FACTOR * compute_s + SLOW_FACTOR * frame_s
         return SLOW_STEP_S + shared_s + SLOW_FACTOR * compute_s + frame_s + (job.predicted_s if job.prompt else 0.0)
 
-    def _ping_member(self, member: MemberState, now_s: float) -> None:
-        is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
+    def _ping_member(self, member: MemberState, now_s: float, interval_s: float) -> None:
+        is_due = now_s - member.delays.sampled_at_s > interval_s
         if is_due and member.connection and member not in self._pinged_at_s:
             self._pinged_at_s[member] = now_s
             start_task(self._await_ping(member))
@@ -235,10 +228,8 @@ class Watchdog:
                 connection.close(str(error))
         else:
             now_s, pinged_at_s = get_monotonic_s(), self._pinged_at_s[member]
-            is_recent = pinged_at_s < self._answered_at_s.get(member, -math.inf) + _DELAY_MEMORY_S
-            delay_s = max(0.0, now_s - pinged_at_s - member.round_trip_s)  # A member can overstate `round_trip_s`.
-            delays_s = self._delays_s[member][1 - _DELAY_SAMPLE_COUNT :] if is_recent else []
-            self._delays_s[member], self._answered_at_s[member] = [*delays_s, delay_s], now_s
+            # A member can overstate `round_trip_s`.
+            member.delays.add_sample(max(0.0, now_s - pinged_at_s - member.round_trip_s), now_s)
             self._record_round_trip(now_s - pinged_at_s)
             member.is_unresponsive = False
         finally:
@@ -270,7 +261,7 @@ class Watchdog:
             # Members often fail together. Pinging all of them now avoids one timeout per failed member.
             self._pinged_all_at_s = now_s
             for member in self._directory.members.values():
-                self._ping_member(member, now_s)
+                self._ping_member(member, now_s, self._ping_after_s)
 
     async def _diagnose_attempt(self, attempt: Attempt, job: Reservation, progress: _Progress) -> None:
         """Avoid the first member that is behind, and fail the attempt if that member has stalled."""

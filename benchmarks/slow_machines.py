@@ -1,0 +1,453 @@
+"""Run schedulers' real admission, routing, pacing and watchdog on a virtual clock, with simulated remote members.
+
+Example: python -m benchmarks.slow_machines calm tenants kill pause slow stall
+
+Each seed is one scheduler with two models of six blocks, the `full` workload, and 40 ms round trips. A machine whose
+other tenants take a share `s` of its time computes `1 - s` times as fast, and wakes a member after `2 ms + 0.2 s x s^2`
+on average, which is fitted to journal/slow-machines.md.
+
+| Scenario | |
+|---|---|
+| calm | No machine is slow. |
+| tenants | Each machine's share is drawn again about every 15 s: 19% on average, and up to 55%. |
+| kill, pause, slow | Halfway, a tenth of the members end, stop answering, or keep a third of their speed. |
+| stall | Halfway, all members stop for 1 s. |
+"""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import heapq
+import itertools
+import math
+import multiprocessing
+import random
+import statistics
+import tempfile
+import time
+import types
+from pathlib import Path
+from unittest import mock
+
+from shardex.chain.hop_times import HopTimes
+from shardex.chain.layout import ChainLayout
+from shardex.chain.messages import JobProgress, OpenLink, Ping
+from shardex.errors import UnavailableError
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.costs import HOP_OVERHEAD_S, CostModel, Deadlines
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
+from shardex.gateway.scheduler.running import chains
+from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.model.checkpoints.packing import pack_model
+from shardex.model.job import Sampling
+from shardex.model.standin import write_standin
+from shardex.node.config import NodeConfig
+from shardex.tasks import run_periodically, start_task
+from shardex.testing.workloads import generate_arrivals
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Identity, Role
+from tests.accounting.simulation import VirtualLoop
+
+DEADLINES = Deadlines()
+MACHINE_COUNT = 13
+SIX_BLOCK_STANDIN_INDEX = 2
+LOADED_COUNT = 5  # Holders and standbys of a block.
+WARM_UP_S = 60.0
+MEAN_BURST_DURATION_S = 15.0
+PROMPT_PASS_ROW_COUNT = 512
+LINK_ROUND_TRIP_COUNT = 5
+KERNEL_S = 0.2  # Of a mean request.
+PASS_OVERHEAD_S = 0.001  # The network is tunnelled on the members' cores.
+TIME_SLICE_S = 0.01
+FRAME_S = 0.0002  # Of the scheduler's time.
+
+Step = collections.namedtuple("Step", "attempt position row_count")
+
+
+class Machine:
+    def __init__(self, stolen_share):
+        self.stolen_share, self.queueing_s = stolen_share, 0.0
+
+    def draw_wait_s(self):
+        return random.expovariate(1 / (0.002 + 0.2 * self.stolen_share**2 + self.queueing_s))
+
+
+class SimulatedMember(MemberState):
+    """Runs all waiting decode steps in one pass, and otherwise a part of the oldest prompt."""
+
+    def __init__(self, world, member_id, key, machine):
+        super().__init__(member_id)
+        self.world, self.machine, self.round_trip_s = world, machine, world.options.round_trip_s
+        self.chain_block, self.usable_blocks = key, {key}
+        self.connection = types.SimpleNamespace(received_at_s=0.0, close=lambda _: None)
+        self.address = NodeAddress(member_id, "host", 1)
+        self.resumed_at_s, self.is_busy = 0.0, False
+        self.steps, self.prompt_steps, self.answers = [], collections.deque(), []
+        self.report, self.report_at_s = HopTimes(), 0.0
+
+    def send(self, message):
+        if isinstance(message, OpenLink):
+            delay_s = LINK_ROUND_TRIP_COUNT * (self.round_trip_s + self.machine.draw_wait_s())
+            self.world.loop.call_later(delay_s, self._open_link, self.world.directory.members[message.address.node_id])
+
+    async def call(self, request, timeout_s):
+        result = None
+        if not isinstance(request, Ping):
+            attempt = self.world.chains.attempts.get(request.ticket_id)
+            count = attempt.computed_counts[attempt.members.index(self)] if attempt else 0
+            result = JobProgress(count, count, False, int(self.world.loop.time() * 100))
+        self.world.counts["calls"] += 1
+        answer = self.world.loop.create_future()
+        self.world.schedule(self.world.loop.time() + self.round_trip_s / 2, self.receive, [], answer)
+        await answer
+        return result
+
+    def receive(self, now_s, steps, answer=None):
+        self.answers += [answer] if answer else []
+        for step in steps:
+            (self.steps if step.row_count == 1 else self.prompt_steps).append(step)
+        if not self.is_busy:
+            self.is_busy = True
+            self.world.schedule(now_s + self.machine.draw_wait_s(), self._start_pass)
+
+    def _open_link(self, other):
+        if math.inf not in (self.resumed_at_s, other.resumed_at_s):
+            self.linked_ids, other.linked_ids = self.linked_ids | {other.member_id}, other.linked_ids | {self.member_id}
+
+    def _start_pass(self, now_s):
+        world, report = self.world, self.report
+        if now_s < self.resumed_at_s:
+            world.schedule(self.resumed_at_s, self._start_pass)
+            return
+        while self.answers:
+            world.send_to_scheduler(now_s, self, _resolve_future, self.answers.pop())
+        steps, self.steps, costs = self.steps, [], world.costs
+        if steps:
+            position_count = sum([step.position for step in steps])
+            compute_s = len(steps) * costs.compute_step_s(position_count // len(steps))
+            report.decode_row_count += len(steps)
+        elif self.prompt_steps:
+            steps = [_, position_count, row_count] = self.prompt_steps.popleft()
+            steps, compute_s = [steps], costs.compute_prompt_cost(position_count + row_count, position_count).hop_s
+            report.prompt_row_count += row_count
+        else:
+            self.is_busy = False
+            return
+        compute_s = world.slowdown * (compute_s + costs.pass_s - HOP_OVERHEAD_S)
+        stretch = 1 / (1 - self.machine.stolen_share) + self.machine.queueing_s / TIME_SLICE_S
+        duration_s = (compute_s + PASS_OVERHEAD_S) * stretch
+        report.pass_count += 1
+        report.cached_position_count += position_count
+        report.compute_s += compute_s
+        report.core_wait_s += duration_s - compute_s - PASS_OVERHEAD_S
+        world.counts["CPU s"] += compute_s + PASS_OVERHEAD_S
+        world.counts["passes"] += 1
+        world.schedule(now_s + duration_s, self._end_pass, steps)
+
+    def _end_pass(self, now_s, steps):
+        world, frames = self.world, collections.defaultdict(list)
+        for step in steps:
+            frames[step.attempt.next_hops[self]].append(step)
+            step.attempt.computed_counts[step.attempt.members.index(self)] = step.position + step.row_count
+        for (member, is_relayed), frame in frames.items():
+            if is_relayed:
+                world.send_to_scheduler(now_s, self, world.handle_frame, member, frame)
+            else:
+                world.schedule(now_s + self.round_trip_s / 2, member.receive, frame)
+        if now_s >= self.report_at_s:
+            world.send_to_scheduler(now_s, self, world.admission.planner.record_report, self, self.report)
+            self.report, self.report_at_s = HopTimes(), now_s + 1
+        self._start_pass(now_s)
+
+
+def _resolve_future(future):
+    if not future.done():
+        future.set_result(None)
+
+
+class SimulatedAttempt(Attempt):
+    """It has no bytes and no commitments."""
+
+    world = None
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.computed_counts = [0] * len(self.members)
+        hops = zip([*self.members[1:], None], self.ticket.relayed_edges[1:], strict=True)
+        self.next_hops = dict(zip(self.members, hops, strict=True))
+
+    def start(self, *_):
+        self._issue_positions(self.ticket.prompt_token_count)
+
+    def send_steps(self):
+        if not self.ended.done():
+            self.issued_at_s, stop = self.world.loop.time(), self.issued_count
+            starts = range(self.committed_count, stop, PROMPT_PASS_ROW_COUNT)
+            steps = [Step(self, start, min(PROMPT_PASS_ROW_COUNT, stop - start)) for start in starts]
+            self.world.send_to_member(self.members[0], steps)
+
+    def accept_token(self):
+        self.committed_count = self.issued_count
+        if self._handle_token(self, 0):
+            self._issue_positions(1)
+        else:
+            self.end(None)
+
+    def _issue_positions(self, count):
+        self.issued_count, self.issued_at_s = self.issued_count + count, math.inf
+        self.on_ready(self)
+
+
+class World:
+    """Members run on the times of their own events, so that the scheduler's work can advance the loop's clock."""
+
+    def __init__(self, layout, options, data_directory):
+        self.options, self.loop, self.costs = options, asyncio.get_running_loop(), CostModel(layout, DEADLINES)
+        hop_s = self.costs.compute_prompt_cost(1450).hop_s * 1155 / 1450 + 211 * self.costs.compute_step_s(1320)
+        self.slowdown = KERNEL_S / (layout.block_count * hop_s)
+        self.gateway_machine, *self.machines = (Machine(options.stolen_share) for _ in range(1 + MACHINE_COUNT))
+        self.models = [Model(types.SimpleNamespace(manifest_id=name), layout) for name in "ab"]
+        self.directory = self._create_directory(layout.block_count)
+        self.admission, self.router = (
+            AdmissionControl(DEADLINES),
+            Router(self.directory, random.Random(random.random())),
+        )
+        node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
+        node.trust.require = lambda _: None
+        auditor = mock.Mock(open_attempt=lambda _: random.randbytes(16), end_attempt=lambda _: None)
+        auditor.replica_prober.unresponsive_ids = set()
+        self.chains = chains.Chains(node, self.directory, self.router, auditor, self.admission)
+        self.counts, self.token_intervals_s = collections.Counter(), []
+        self._events, self._sequence, self._timer, self._outbox = [], itertools.count(), None, {}
+
+    def _create_directory(self, block_count):
+        keys = list(itertools.product("ab", range(block_count)))
+        holders = {
+            key: [
+                SimulatedMember(self, f"{key}{index}", key, random.choice(self.machines))
+                for index in range(self.options.chain_count)
+            ]
+            for key in keys
+        }
+        members = {member.member_id: member for member in itertools.chain(*holders.values())}
+        loaders = {key: list(each) for key, each in holders.items()}
+        for member in random.sample(list(members.values()), len(members)):
+            other_keys = [key for key in keys if key[0] != member.chain_block[0]]
+            if len(loaders[key := min(other_keys, key=lambda key: len(loaders[key]))]) < LOADED_COUNT:
+                loaders[key].append(member)
+                member.usable_blocks.add(key)
+        return types.SimpleNamespace(
+            members=members,
+            holders=holders,
+            loaders=loaders,
+            get_member=members.get,
+            find_way=lambda _, second: second.address,
+            introducer=types.SimpleNamespace(revision=0),
+        )
+
+    def schedule(self, time_s, function, *arguments):
+        heapq.heappush(self._events, (time_s, next(self._sequence), function, arguments))
+        if self._timer is None or time_s < self._timer.when():
+            self._set_timer()
+
+    def send_to_scheduler(self, now_s, member, function, *arguments):
+        def handle_message():
+            if member.connection:
+                member.connection.received_at_s = self.loop.time()
+                function(*arguments)
+
+        self.loop.call_at(now_s + member.round_trip_s / 2 + self.gateway_machine.draw_wait_s(), handle_message)
+
+    def send_to_member(self, member, steps):
+        if member not in self._outbox:
+            self.loop.call_soon(self._flush_frame, member)
+        self._outbox.setdefault(member, []).extend(steps)
+
+    def handle_frame(self, next_member, steps):
+        self._use_core(FRAME_S + len(steps) * self.options.token_s / (4 if next_member else 1))
+        steps = [step for step in steps if not step.attempt.ended.done()]
+        if next_member:
+            for attempt, position, row_count in steps:
+                attempt.relayed_counts[attempt.members.index(next_member)] = position + row_count
+            self.send_to_member(next_member, steps)
+            return
+        for attempt, position, row_count in steps:
+            if position + row_count == attempt.issued_count:
+                attempt.accept_token()
+
+    def _flush_frame(self, member):
+        self._use_core(FRAME_S)
+        self.schedule(self.loop.time() + member.round_trip_s / 2, member.receive, self._outbox.pop(member))
+
+    def _use_core(self, duration_s):
+        self.loop._selector.now_s += duration_s / (1 - self.gateway_machine.stolen_share)
+
+    def _set_timer(self):
+        if self._timer:
+            self._timer.cancel()
+        is_due = self._events and self._events[0][0] < math.inf
+        self._timer = self.loop.call_at(self._events[0][0], self._run_events) if is_due else None
+
+    def _run_events(self):
+        while self._events and self._events[0][0] <= self.loop.time() + 1e-6:
+            time_s, _, function, arguments = heapq.heappop(self._events)
+            function(time_s, *arguments)
+        self._set_timer()
+
+    async def vary_tenants(self, machine, generator):
+        while True:
+            machine.stolen_share = min(0.55, generator.gammavariate(2, 0.1))
+            await asyncio.sleep(generator.expovariate(1 / MEAN_BURST_DURATION_S))
+
+    async def share_cores(self):
+        """Other schedulers load the members' machines as this one does."""
+        utilization = 0.0
+        while True:
+            previous_cpu_s = self.counts["CPU s"]
+            await asyncio.sleep(0.1)
+            utilization += 0.1 * ((self.counts["CPU s"] - previous_cpu_s) / 0.1 / self.options.core_count - utilization)
+            for machine in self.machines:
+                machine.queueing_s = 0.002 * utilization**4 / max(0.02, 1 - utilization)
+
+    def inject_fault(self, scenario, generator):
+        members = list(self.directory.members.values())
+        for member in members if scenario == "stall" else generator.sample(members, round(len(members) / 10)):
+            if scenario == "slow":
+                member.machine = Machine(2 / 3)
+            else:
+                member.resumed_at_s = self.loop.time() + 1 if scenario == "stall" else math.inf
+            if scenario == "kill":
+                self.directory.holders[member.chain_block].remove(member)
+                for key in member.usable_blocks:
+                    self.directory.loaders[key].remove(member)
+                member.connection, member.usable_blocks = None, set()
+                self.directory.handle_loss(member)
+
+    async def run_request(self, arrival, is_measured, result):
+        """Follow `Generation`. `result` has the request's outcome, and the deadline of its next token."""
+        model, arrived_at_s, token_ids = self.models[arrival.model_index], self.loop.time(), []
+        prompt_ids, account_id = [0] * arrival.prompt_tokens, f"{int(500 ** random.random())}"
+        request = GenerationRequest(object(), account_id, model.manifest, prompt_ids, arrival.output_tokens, Sampling())
+        network_s = (model.layout.block_count + 1) * self.options.round_trip_s / 2
+        result.deadline_s = arrived_at_s + DEADLINES.first_token_s + network_s
+
+        def handle_token(attempt, token_id):
+            self.admission.record_token(job, attempt.issued_at_s)
+            if self.loop.time() > result.deadline_s and not result.miss:
+                result.miss = "late" if token_ids else "late first token"
+            result.deadline_s += DEADLINES.token_interval_s + network_s
+            token_ids.append(token_id)
+            return len(token_ids) < request.max_tokens
+
+        try:
+            with contextlib.ExitStack() as stack:
+                self.admission.admit_request(request, model, 0, lambda job: self.chains.plan_route(job, None))
+                stack.callback(self.admission.release_request, request)
+                job, members, failure_count = self.admission.get_reservation(request), (), 0
+                while len(token_ids) < request.max_tokens:
+                    if token_ids:
+                        await self.admission.wait_for_recomputation(job)
+                    attempt = await self.chains.start_attempt(
+                        model, request, token_ids, members, failure_count, handle_token
+                    )
+                    await attempt.ended
+                    self.chains.close_attempt(attempt, request, token_ids)
+                    members, failure_count = attempt.members, 0 if attempt.committed_count else failure_count + 1
+                    for member in members:
+                        member.lag.end_job(None)
+        except UnavailableError:
+            result.miss = "failed" if token_ids else "refused"
+        else:
+            if is_measured and len(token_ids) > 50:
+                self.token_intervals_s.append((self.loop.time() - arrived_at_s) / len(token_ids))
+        result.deadline_s = math.inf
+
+    async def run_scenario(self, scenario, seed):
+        block_counts = {model.manifest.manifest_id: model.layout.block_count for model in self.models}
+
+        async def maintain_chains():
+            self.router.maintain_chains(block_counts, self.admission.planner.compute_mean_ages_s(self.loop.time()))
+
+        tasks = [self.admission.run(), self.chains.watchdog.run(), self.share_cores()]
+        tasks.append(run_periodically(maintain_chains, MAINTENANCE_INTERVAL_S))
+        if scenario == "tenants":
+            machines = *self.machines, self.gateway_machine
+            tasks += [self.vary_tenants(each, random.Random(random.random())) for each in machines]
+        elif scenario != "calm":
+            delay_s = WARM_UP_S + self.options.duration_s / 2
+            self.loop.call_later(delay_s, self.inject_fault, scenario, random.Random(seed))
+        services, started_at_s, results = list(map(start_task, tasks)), self.loop.time(), []
+        rate_per_s, duration_s = 2 * self.options.chain_count * self.options.rate, WARM_UP_S + self.options.duration_s
+        for arrival in generate_arrivals("full", rate_per_s, duration_s + 20, 2, 8192, seed):
+            await asyncio.sleep(started_at_s + arrival.arrival_s - self.loop.time())
+            result = types.SimpleNamespace(miss=None, deadline_s=math.inf)
+            is_measured = WARM_UP_S <= arrival.arrival_s < duration_s
+            results += [result] * is_measured
+            start_task(self.run_request(arrival, is_measured, result))
+            self.counts["offered"] += 1
+        assert not any(task.done() for task in services)
+        counts, planner, now_s = self.counts, self.admission.planner, self.loop.time()
+        counts.update(each.miss or ("late" if now_s > each.deadline_s else "on time") for each in results)
+        counts.update({f"refusals {cause.value}": count for cause, count in planner.refusal_counts.items()})
+        counts.update({f"failovers {key.value}": count for key, count in self.chains.watchdog.failover_counts.items()})
+        counts["relayed edges"], counts["measured"] = self.router.inner_edge_counts[True], len(results)
+        return counts, self.token_intervals_s
+
+
+def run_seed(layout, options, scenario, seed):
+    async def run_world():
+        SimulatedAttempt.world = world = World(layout, options, Path(directory))
+        return await world.run_scenario(scenario, seed)
+
+    random.seed(seed)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        mock.patch.object(chains, "Attempt", SimulatedAttempt),
+        asyncio.Runner(loop_factory=VirtualLoop) as runner,
+        mock.patch.object(time, "clock_gettime", lambda _: runner.get_loop().time()),
+    ):
+        return runner.run(run_world())
+
+
+def format_results(results):
+    counts = sum((each for each, _ in results), collections.Counter())
+    intervals_s = list(itertools.chain(*(each for _, each in results)))
+    measured_count, offered_count = counts.pop("measured"), counts.pop("offered")
+    outcomes = [name for name in ("on time", "refused", "late first token", "late", "failed") if counts[name]]
+    shares = ", ".join(f"{name} {counts.pop(name) / measured_count:.2%}" for name in outcomes)
+    by_seed = " ".join(f"{100 * each['on time'] / each['measured']:.0f}" for each, _ in results)
+    means = ", ".join(f"{name} {count / offered_count:.3g}" for name, count in sorted(counts.items()))
+    return f"{shares}; by seed {by_seed}; token p50 {statistics.median(intervals_s or [math.nan]):.3f} s; per request: {means}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall"])
+    parser.add_argument("--rate", type=float, default=2.0, help="Requests/s per chain; 2 is the co-op's target.")
+    parser.add_argument("--chain-count", type=int, default=3, help="Per model.")
+    parser.add_argument("--duration-s", type=float, default=60.0)
+    parser.add_argument("--round-trip-s", type=float, default=0.04)
+    parser.add_argument("--token-s", type=float, default=0.00015, help="The gateway's CPU time per token.")
+    parser.add_argument(
+        "--stolen-share", type=float, default=0.0, help="Of every machine, unless a scenario varies it."
+    )
+    parser.add_argument("--core-count", type=float, default=100.0, help="That the members of one scheduler share.")
+    parser.add_argument("--seed-count", type=int, default=8)
+    parser.add_argument("--first-seed", type=int, default=0)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        write_standin(Path(directory), "tiny", SIX_BLOCK_STANDIN_INDEX)
+        layout = ChainLayout(pack_model(Path(directory), "standin", Identity.generate()).manifest.content)
+    seeds = range(options.first_seed, options.first_seed + options.seed_count)
+    with multiprocessing.Pool(8, maxtasksperchild=1) as pool:
+        for scenario in options.scenarios:
+            results = pool.starmap(run_seed, [(layout, options, scenario, seed) for seed in seeds], 1)
+            print(f"{scenario}: {format_results(results)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
