@@ -394,7 +394,7 @@ class World:
         counts.update(each.miss or ("late" if now_s > each.deadline_s else "on time") for each in results)
         counts.update({f"refusals {cause.value}": count for cause, count in planner.refusal_counts.items()})
         counts.update({f"failovers {key.value}": count for key, count in self.chains.watchdog.failover_counts.items()})
-        counts["relayed edges"], counts["measured"] = self.router.inner_edge_counts[True], len(results)
+        counts["relayed edges"], counts["measured"] = self.chains.inner_edge_counts[True], len(results)
         return counts, self.token_intervals_s
 
 
@@ -421,7 +421,8 @@ def format_results(results):
     shares = ", ".join(f"{name} {counts.pop(name) / measured_count:.2%}" for name in outcomes)
     by_seed = " ".join(f"{100 * each['on time'] / each['measured']:.0f}" for each, _ in results)
     means = ", ".join(f"{name} {count / offered_count:.3g}" for name, count in sorted(counts.items()))
-    return f"{shares}; by seed {by_seed}; token p50 {statistics.median(intervals_s or [math.nan]):.3f} s; per request: {means}"
+    median_s = statistics.median(intervals_s or [math.nan])
+    return f"{shares}; by seed {by_seed}; token p50 {median_s:.3f} s; per request: {means}"
 
 
 def main():

@@ -51,9 +51,6 @@ class Engine:
         self.closer = Closer(self._closes, self.writer, self.auditor)
         self._node = node
         self._router = Router(self.directory)
-        edge_counts = self._router.inner_edge_counts
-        node.metrics.add("direct_edges_total", "Direct inner edges of selected routes.", lambda: edge_counts[False])
-        node.metrics.add("relayed_edges_total", "Relayed inner edges of selected routes.", lambda: edge_counts[True])
         self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
         self._full_verifications = SlotPool(MAX_FULLY_VERIFIED_REQUEST_COUNT, "requests with verification='full'")
         self._selections = SlotPool(

@@ -6,7 +6,6 @@
 - Where computation outweighs a hop, a faster member gains more than a larger batch, so each is drawn by its speed.
 """
 
-import collections
 import functools
 import itertools
 import operator
@@ -69,7 +68,6 @@ class Router:
         self._models: dict[str, _ModelChains] = {}  # By manifest ID.
         self._links = LinkRequests(directory.find_way)
         self._route_revision = 0  # The introducer's, as of the last maintenance.
-        self.inner_edge_counts = collections.Counter[bool]()  # Of all routes so far, by whether they were relayed.
 
     def is_servable(self, manifest_id: str, block_count: int) -> bool:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
@@ -147,7 +145,6 @@ class Router:
         for index, member in enumerate(members if is_timed else ()):
             if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
-        self.inner_edge_counts.update(relayed_edges[1:-1])
         return Route(members, relayed_edges, linked_by_s)
 
     def _list_candidates(self, job: RoutedJob, chains: list[_Chain]) -> Iterator[list[MemberState]]:

@@ -62,6 +62,9 @@ class Chains:
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
         self._route_timed_out_at_s: dict[str, float] = {}  # By manifest ID.
         self.failover_count = 0
+        self.inner_edge_counts = counts = collections.Counter[bool]()  # Of all attempts, by whether they were relayed.
+        node.metrics.add("direct_edges_total", "Direct inner edges of selected routes.", lambda: counts[False])
+        node.metrics.add("relayed_edges_total", "Relayed inner edges of selected routes.", lambda: counts[True])
         self.first_token_totals = FirstTokenTotals(node.metrics)
         self._hop_totals = HopTimes()
         self.trust = node.trust
@@ -233,6 +236,7 @@ class Chains:
         select_token: SelectToken | None,
     ) -> Attempt:
         ticket_id = self.auditor.open_attempt(route.members)
+        self.inner_edge_counts.update(route.relayed_edges[1:-1])
         token_ids = request.prompt_token_ids + generated_ids
         for member in route.members:
             member.start_job()

@@ -6,7 +6,7 @@ neighbour, and every timeout grows with the delay that all members share, so an 
 | Finding | New requests | A running attempt moves |
 |---|---|---|
 | Silent: a ping is unanswered | Avoid the member | Once waiting longer would cost more than moving, or its deadline |
-| Slow: its mean answer is later than the fast members' | Avoid it for AVOIDANCE_DURATION_S | If it would be late, and gains |
+| Slow: it answers later than the fast members | Avoid it for AVOIDANCE_DURATION_S | If it would be late, and gains |
 | Stalled: it answers, but a step does not advance | Avoid it, or relay its edges | At once |
 """
 
