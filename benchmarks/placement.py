@@ -1,14 +1,16 @@
-"""Simulates placement under the `full` workload, whose popularity shifts, and counts the changes that it makes.
+"""Simulates placement under the `full` workload, whose popularity shifts, and reports what chains and gateways carry.
 
-Example: python -m benchmarks.placement --members 750 --gateways 21 --rate 170
+Example: python -m benchmarks.placement --members 6000 --gateways 200 --rate 2000
 
-A block is admitted in the round after its assignment. A request goes to a partition in proportion to its chains, and
-costs that partition's gateway for its stream's duration.
+A block is admitted ADMISSION_DURATION_S after its assignment, and demand reaches the planner REPORT_DELAY_S late. A
+request goes to a scheduler in proportion to its chains, or to another if those are full. It is refused if all are.
+Members leave as in `benchmarks.machines`, and a stream stays on its first chain whatever moves.
 """
 
 import argparse
 import collections
 import random
+import time
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,77 +25,152 @@ from shardex.testing.workloads import generate_arrivals
 MODEL_COUNT = 40
 TINY_COST = BlockCost(memory_bytes=2 << 20, disk_bytes=1 << 20, work=700_000)
 TOKEN_INTERVAL_S = 0.22
-REPORT_DURATION_S = 5
+ROUND_INTERVAL_S = 2
+REPORT_DELAY_S = 2
+REPORT_DURATION_S = 4
+ADMISSION_DURATION_S = 4
+MAX_CHAIN_STREAM_COUNT = 200
+CHURN_SHARE_PER_S = 0.01 / 60
+ABSENCE_DURATION_S = 30
+START_S = -60
 WARM_UP_S = 60
 
 
-def count_chains(records, partitions, block_costs):
-    counts = collections.Counter((each.partition_id, each.block) for each in records.values() if each.is_admitted)
-    by_partition = collections.defaultdict(list)
-    for (key, _), count in counts.items():
-        by_partition[key].append(count)
-    return {
-        key: min(by_partition[key]) if len(by_partition[key]) == len(block_costs[row.manifest_id]) else 0
-        for key, row in partitions.items()
-    }
+class PlacementSimulation:
+    def __init__(self, member_count, gateway_count, seed):
+        self.block_costs = {str(index): (TINY_COST,) * (4 + index % 5) for index in range(MODEL_COUNT)}
+        self.records = {str(index): MemberRecord(Capacity(1 << 30, 1 << 40)) for index in range(member_count)}
+        self.gateway_ids, self.partitions = [f"g{index}" for index in range(gateway_count)], {}
+        self.generator = random.Random(seed)
+        self.changes, self.round_durations_s = collections.Counter(), []
+        self._planner, self._assigner = Planner(self.generator, START_S), SchedulerAssigner()
+        self._slow_demand, self._absent_until_s = collections.Counter(), {}
+        self._assignments = collections.defaultdict(list)  # By the time of their admission.
+
+    def run_round(self, demand, now_s):
+        for key, block in self._assignments.pop(now_s, ()):
+            if block in (record := self.records[key]).assigned_blocks and block not in record.admitted_blocks:
+                self.records[key] = replace(record, admitted_blocks=(*record.admitted_blocks, block))
+        for key in self.records:
+            if self.generator.random() < CHURN_SHARE_PER_S * ROUND_INTERVAL_S:
+                self._absent_until_s[key] = now_s + ABSENCE_DURATION_S
+        self._absent_until_s = {key: until_s for key, until_s in self._absent_until_s.items() if until_s > now_s}
+        present_ids, gateway_ids = [key for key in self.records if key not in self._absent_until_s], self.gateway_ids
+        state = PlacementInput(
+            self.records,
+            present_ids,
+            (),
+            self.block_costs,
+            demand,
+            self.partitions,
+            gateway_ids,
+            len(gateway_ids),
+            False,
+        )
+        started_at_s = time.process_time()
+        planned = self._planner.plan_round(state, now_s)
+        self.round_durations_s.append(time.process_time() - started_at_s)
+        previous_records, previous_partitions = self.records, self.partitions
+        self.records = self.records | planned.members
+        self.partitions = {key: row for key, row in self.partitions.items() if key not in planned.empty_partition_ids}
+        self.partitions |= planned.new_partitions
+        self._move_partitions(demand, now_s)
+        self.changes["member rows"] += len(planned.members)
+        for key, record in self.records.items():
+            previous = previous_records[key]
+            new_blocks = set(record.assigned_blocks).difference(previous.assigned_blocks)
+            self._assignments[now_s + ADMISSION_DURATION_S] += [(key, block) for block in sorted(new_blocks)]
+            self.changes["block moves"] += record.block != previous.block
+            self.changes["block loads"] += len(new_blocks)
+            if partition := previous_partitions.get(previous.partition_id):
+                scheduler_id = self.partitions[record.partition_id].scheduler_id
+                self.changes["changes of scheduler"] += scheduler_id != partition.scheduler_id
+
+    def _move_partitions(self, demand, now_s):
+        for name in self.block_costs:
+            self._slow_demand[name] += (
+                (demand[name] - self._slow_demand[name]) * ROUND_INTERVAL_S / DEMAND_TIME_CONSTANT_S
+            )
+        sizes = collections.Counter(each.partition_id for each in self.records.values())
+        loads, ids = estimate_partition_loads(self.partitions, sizes, self._slow_demand), self.gateway_ids
+        moves = self._assigner.plan_moves(AssignmentInput(self.partitions, sizes, loads, ids, ids, ids, ()), now_s)
+        self.partitions |= {key: replace(self.partitions[key], scheduler_id=each) for key, each in moves.items()}
+
+    def count_chains(self):
+        """Return the number of whole chains, by model and scheduler."""
+        counts = collections.Counter(
+            (self.partitions[record.partition_id].scheduler_id, record.block.manifest_id, record.block.block_index)
+            for record in self.records.values()
+            if record.is_admitted and record.is_online
+        )
+        chain_counts = {name: {} for name in self.block_costs}
+        for row in self.partitions.values():
+            indexes = range(len(self.block_costs[row.manifest_id]))
+            if count := min(counts[row.scheduler_id, row.manifest_id, index] for index in indexes):
+                chain_counts[row.manifest_id][row.scheduler_id] = count
+        return chain_counts
 
 
 def simulate_placement(member_count, gateway_count, rate_per_s, duration_s, seed):
-    block_costs = {str(index): (TINY_COST,) * (4 + index % 5) for index in range(MODEL_COUNT)}
-    records = {str(index): MemberRecord(Capacity(1 << 30, 1 << 40)) for index in range(member_count)}
-    gateway_ids, partitions, generator = [f"g{index}" for index in range(gateway_count)], {}, random.Random(seed)
-    planner, assigner, slow_demand = Planner(generator, -30), SchedulerAssigner(), collections.Counter()
-    arrivals = collections.defaultdict(list)
+    simulation, arrivals = PlacementSimulation(member_count, gateway_count, seed), collections.defaultdict(list)
     for arrival in generate_arrivals("full", rate_per_s, duration_s, MODEL_COUNT, 8192, seed):
         arrivals[int(arrival.arrival_s)].append(arrival)
-    changes, streams, gateway_ratios, chain_loads = collections.Counter(), [], [], []
-    for now_s in range(-30, duration_s):
-        records = {key: replace(each, admitted_blocks=each.assigned_blocks) for key, each in records.items()}
-        demand = collections.Counter()
-        for arrival in (each for age_s in range(1, REPORT_DURATION_S + 1) for each in arrivals[now_s - age_s]):
-            demand[str(arrival.model_index)] += (arrival.prompt_tokens + arrival.output_tokens) / REPORT_DURATION_S
-        state = PlacementInput(records, records, (), block_costs, demand, partitions, gateway_ids, gateway_count, False)
-        planned, previous_partitions = planner.plan_round(state, now_s), partitions
-        partitions = {key: row for key, row in partitions.items() if key not in planned.empty_partition_ids}
-        partitions |= planned.new_partitions
-        previous_records, records = records, records | planned.members
-        for name in block_costs:
-            slow_demand[name] += (demand[name] - slow_demand[name]) / DEMAND_TIME_CONSTANT_S
-        sizes = collections.Counter(each.partition_id for each in records.values())
-        loads = estimate_partition_loads(partitions, sizes, slow_demand)
-        assignment = AssignmentInput(partitions, sizes, loads, gateway_ids, gateway_ids, gateway_ids, ())
-        moves = assigner.plan_moves(assignment, now_s)
-        partitions |= {key: replace(partitions[key], scheduler_id=each) for key, each in moves.items()}
-        chain_counts = count_chains(records, partitions, block_costs)
-        streams = [stream for stream in streams if stream[0] > now_s]
-        gateway_counts, partition_counts = (collections.Counter(each[i] for each in streams) for i in (1, 2))
+    stream_counts, gateway_counts, endings = collections.Counter(), collections.Counter(), collections.defaultdict(list)
+    gateway_loads, chain_loads, gateway_rates, refusal_count = [], [], [], 0
+    for now_s in range(START_S, duration_s):
+        if now_s == WARM_UP_S:
+            simulation.changes, simulation.round_durations_s = collections.Counter(), []
+            gateway_loads, chain_loads, gateway_rates, refusal_count = [], [], [], 0
+        if now_s % ROUND_INTERVAL_S == 0:
+            demand = collections.Counter()
+            for age_s in range(REPORT_DELAY_S, REPORT_DELAY_S + REPORT_DURATION_S):
+                for each in arrivals[now_s - age_s]:
+                    demand[str(each.model_index)] += (each.prompt_tokens + each.output_tokens) / REPORT_DURATION_S
+            simulation.run_round(demand, now_s)
+            chain_counts = simulation.count_chains()
+        for name, gateway_id in endings.pop(now_s, ()):
+            stream_counts[name, gateway_id] -= 1
+            gateway_counts[gateway_id] -= 1
+        started_counts = collections.Counter()
         for arrival in arrivals[now_s]:
-            keys = [key for key, row in partitions.items() if row.manifest_id == str(arrival.model_index)]
-            (key,) = generator.choices(keys, [chain_counts[each] + 1e-9 for each in keys])
-            streams.append((now_s + arrival.output_tokens * TOKEN_INTERVAL_S, partitions[key].scheduler_id, key))
-            if now_s >= WARM_UP_S:
-                gateway_ratios.append(gateway_counts[partitions[key].scheduler_id] * gateway_count / len(streams))
-                chain_loads.append(partition_counts[key] / (chain_counts[key] or 1))
-        for key, record in records.items() if now_s >= WARM_UP_S else ():
-            previous = previous_records[key]
-            changes["block moves"] += record.block != previous.block
-            changes["block loads"] += len(set(record.assigned_blocks) - set(previous.assigned_blocks))
-            scheduler_id = previous_partitions[previous.partition_id].scheduler_id
-            changes["changes of scheduler"] += partitions[record.partition_id].scheduler_id != scheduler_id
+            name = str(arrival.model_index)
+            counts = {
+                key: count
+                for key, count in chain_counts[name].items()
+                if stream_counts[name, key] < count * MAX_CHAIN_STREAM_COUNT
+            }
+            if not counts:
+                refusal_count += 1
+                continue
+            (gateway_id,) = simulation.generator.choices(list(counts), list(counts.values()))
+            stream_counts[name, gateway_id] += 1
+            gateway_counts[gateway_id] += 1
+            started_counts[gateway_id] += 1
+            endings[now_s + 1 + int(arrival.output_tokens * TOKEN_INTERVAL_S)].append((name, gateway_id))
+            gateway_loads.append(gateway_counts[gateway_id])
+            chain_loads.append(stream_counts[name, gateway_id] / counts[gateway_id])
+        gateway_rates += [count for count in started_counts.values() for _ in range(count)]
     print(
-        *(f"{name}/s {count / (duration_s - WARM_UP_S):.1f}" for name, count in changes.items()),
-        f"partitions {len(partitions)}",
-        f"a request's gateway over the mean, p50/p90/p99 {np.percentile(gateway_ratios, (50, 90, 99)).round(2)}",
-        f"streams per chain of its partition {np.percentile(chain_loads, (50, 90, 99)).round()}",
+        *(f"{name}/s {count / (duration_s - WARM_UP_S):.1f}" for name, count in simulation.changes.items()),
+        f"partitions {len(simulation.partitions)}",
+        f"chains {sum(sum(each.values()) for each in chain_counts.values())}",
+        f"round, p50/max {np.percentile(simulation.round_durations_s, (50, 100)).round(2)} s",
+        f"refused {refusal_count / (refusal_count + len(chain_loads)):.2%}",
         sep="; ",
     )
+    for name, values in (
+        ("streams on its chain", chain_loads),
+        ("streams at its scheduler", gateway_loads),
+        ("requests at its scheduler in that second", gateway_rates),
+    ):
+        print(f"A request finds, p50/p90/p99: {np.percentile(values, (50, 90, 99)).round()} {name}")
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--members", type=int, default=750)
-    parser.add_argument("--gateways", type=int, default=21)
-    parser.add_argument("--rate", type=float, default=170)
+    parser.add_argument("--gateways", type=int, default=25)
+    parser.add_argument("--rate", type=float, default=250)
     parser.add_argument("--duration-s", type=int, default=360)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()

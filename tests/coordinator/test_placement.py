@@ -10,14 +10,17 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.coordinator.placement.holders import MAX_LOADING_SHARE
-from shardex.coordinator.placement.model import BlockCost
+from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.coordinator.placement.presence import LOST_AFTER_S, OFFLINE_AFTER_S, STALLED_AFTER_S, assess_members
 from shardex.coordinator.placement.schedulers import estimate_partition_loads, sum_scheduler_loads
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
 from shardex.coordinator.placement.standbys import LOADED_COUNT_WITH_STANDBYS
+from shardex.model.checkpoints.packing import pack_model
+from shardex.model.standin import write_standin
 from shardex.node.messages import MemberFaults
 from shardex.registry.records import BlockId, Capacity, MemberRecord
+from shardex.trust.identity import Identity
 
 COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1e6)
 
@@ -370,7 +373,7 @@ def test_partitions_hold_about_four_whole_chains_on_different_gateways(holder_co
 
 
 def test_busy_model_gets_smaller_partitions_until_its_demand_has_fallen():
-    simulation = Simulation([4], 32, gateway_count=8).run_for(20)
+    simulation = Simulation([4], 32, gateway_count=7).run_for(20)  # With 8, the model would be spread.
     for demand, expected_chain_counts in ((1000, [4, 4]), (50_000, [2] * 4), (2000, [2] * 4), (0, [2, 3, 3])):
         simulation.demand = {"model-0": demand}
         assert simulation.run_for(200).count_chains("model-0") == expected_chain_counts
@@ -417,7 +420,80 @@ def test_large_co_op_spreads_its_demand_over_all_gateways():
     loads = estimate_partition_loads(simulation.partitions, sizes, simulation.demand)
     totals = sum_scheduler_loads(simulation.partitions, loads, simulation.gateway_ids).values()
     assert max(totals) < 1.4 * statistics.mean(totals)
-    assert {count for name in simulation.block_costs for count in simulation.count_chains(name)} <= {2, 3, 4, 5}
+    assert {count for name in simulation.block_costs for count in simulation.count_chains(name)} <= {1, 2, 3, 4, 5}
+
+
+def create_spread_simulation():
+    simulation = Simulation([4 + index % 5 for index in range(10)], 300, gateway_count=20)
+    simulation.demand = dict.fromkeys(simulation.block_costs, 20_000.0)
+    return simulation.run_for(80)
+
+
+def list_scheduler_ids(simulation, name):
+    return {each.scheduler_id for each in simulation.partitions.values() if each.manifest_id == name}
+
+
+@pytest.mark.parametrize(("work", "expected_chain_counts"), [(COST.work, [1] * 4), (1e9, [4])])
+def test_model_is_spread_over_gateways_only_if_its_chains_could_saturate_one(work, expected_chain_counts):
+    simulation = Simulation([4], 16, gateway_count=16)
+    simulation.block_costs["model-0"] = (COST._replace(work=work),) * 4
+    assert simulation.run_for(20).count_chains("model-0") == expected_chain_counts
+    assert len(list_scheduler_ids(simulation, "model-0")) == len(expected_chain_counts)
+
+
+def test_surging_model_gains_chains_and_gateways_while_members_keep_their_schedulers():
+    simulation = create_spread_simulation()
+    scheduler_ids = {each: simulation.get_scheduler_id(each) for each in simulation.records}
+    assert simulation.count_chains("model-2") == [1] * 5
+    simulation.demand["model-2"] = 100_000.0
+    simulation.run_for(20)
+    assert sum(simulation.count_chains("model-2")) >= 10
+    assert len(list_scheduler_ids(simulation, "model-2")) >= 10
+    assert min(sum(simulation.count_chains(name)) for name in simulation.block_costs) >= 3
+    new_ids = [each for index in range(6) for each in simulation.list_holders("model-2", index)]
+    assert all(simulation.get_scheduler_id(each) == scheduler_ids[each] for each in new_ids)
+    move_count = simulation.run_for(200).move_count
+    assert simulation.run_for(200).move_count == move_count
+
+
+def test_idle_spread_model_keeps_chains_for_its_own_surge():
+    simulation = Simulation([4] * 10, 400, gateway_count=20).run_for(80)
+    simulation.demand = {f"model-{index}": 100_000 / (index + 1) for index in range(9)}
+    assert sum(simulation.run_for(400).count_chains("model-9")) >= 4
+
+
+def test_absence_of_one_member_of_a_spread_model_changes_no_scheduler():
+    simulation = create_spread_simulation()
+    change_count, simulation.absent_ids = simulation.partition_change_count, {simulation.list_holders("model-0", 2)[0]}
+    assert simulation.run_for(30).count_chains("model-0") == [0, 1, 1, 1, 1]
+    simulation.absent_ids = set()
+    assert simulation.run_for(30).count_chains("model-0") == [1] * 5
+    assert simulation.partition_change_count == change_count
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_spread_model_keeps_a_chain_for_each_holder_of_its_scarcest_block(seed):
+    generator, simulation = random.Random(seed), Simulation([4], 24, gateway_count=24).run_for(20)
+    simulation.absent_ids = {
+        each for index in range(4) for each in generator.sample(simulation.list_holders("model-0", index), 4)
+    }
+    assert (sum(simulation.run_for(OFFLINE_AFTER_S + 4).count_chains("model-0")), simulation.move_count) == (2, 0)
+
+
+def test_standbys_that_do_not_suffice_are_shared_among_the_blocks():
+    simulation = create_spread_simulation()
+    loaded_counts = collections.Counter(
+        (simulation.get_scheduler_id(member_id), block)
+        for member_id, record in simulation.records.items()
+        for block in record.assigned_blocks
+    )
+    assert statistics.fmean(count >= 2 for count in loaded_counts.values()) > 0.75
+
+
+def test_last_block_costs_its_output_head(tmp_path):
+    write_standin(tmp_path, "tiny", 0)
+    works = [cost.work for cost in estimate_block_costs(pack_model(tmp_path, "model", Identity.generate()).manifest)]
+    assert works[0] == works[1] == works[2] == works[3] - 1024 * 128 / 2
 
 
 @pytest.mark.parametrize("uses_screens", [False, True])

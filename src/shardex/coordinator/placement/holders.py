@@ -3,7 +3,7 @@
 import collections
 import heapq
 import math
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from shardex.coordinator.placement.model import (
     BASE_LOAD,
@@ -125,7 +125,7 @@ def _cover_unservable_models(slots: list[Slot]) -> None:
         empty_slots = [slot for slot in chain if not slot.coverage]
         largest_cost = max(slot.cost for slot in empty_slots)
         spare_count = sum(
-            any(member.can_hold(largest_cost) for member in _list_spare_members(slot, 1)) for slot in slots
+            any(member.can_hold(largest_cost) for member in list_spare_members(slot, 1)) for slot in slots
         )
         if spare_count >= len(empty_slots):
             for slot in empty_slots:
@@ -151,13 +151,17 @@ def _relieve_large_members(slots: list[Slot], cost: BlockCost, needed_count: int
             needed_count -= _move_spare_member(donors, slot, 1)
 
 
-def follow_demand(slots: list[Slot], members: list[Member]) -> None:
-    """Move settled spare members from the slots with the least pressure to those with the most."""
+def count_allowed_moves(members: list[Member]) -> int:
     loading_count = sum(
         record.is_online and not record.is_admitted for member in members if (record := member.record).block
     )
-    move_count = min(math.ceil(MAX_LOADING_SHARE * len(members)) - loading_count, MAX_MOVE_COUNT_PER_ROUND)
-    receivers = heapq.nlargest(move_count, slots, key=Slot.compute_pressure)
+    return math.ceil(MAX_LOADING_SHARE * len(members)) - loading_count
+
+
+def follow_demand(slots: list[Slot], receiver_ids: Container[str], max_move_count: int) -> None:
+    """Move settled spare members to the slots with the most pressure, among those of the manifests `receiver_ids`."""
+    receivers = [slot for slot in slots if slot.block.manifest_id in receiver_ids]
+    receivers = heapq.nlargest(min(max_move_count, MAX_MOVE_COUNT_PER_ROUND), receivers, key=Slot.compute_pressure)
     for _ in range(len(receivers)):
         receiver = max(receivers, key=Slot.compute_pressure)
         max_pressure = receiver.compute_pressure() / MIN_PRESSURE_RATIO
@@ -165,7 +169,7 @@ def follow_demand(slots: list[Slot], members: list[Member]) -> None:
             return
 
 
-def _list_spare_members(slot: Slot, kept_count: int) -> list[Member]:
+def list_spare_members(slot: Slot, kept_count: int) -> list[Member]:
     """Return the online holders without any one of which the slot keeps `kept_count` that are as useful."""
     online_holders = [holder for holder in slot.holders if holder.record.is_online]
     if len(online_holders) <= kept_count:
@@ -192,7 +196,7 @@ def _move_spare_member(
     )
     searches = [(donor, True) for donor in donors if donor.block in backup_blocks] + [(each, False) for each in donors]
     for donor, needs_backup in searches:
-        spare_members = _list_spare_members(donor, kept_counts[donor])
+        spare_members = list_spare_members(donor, kept_counts[donor])
         if needs_backup:
             spare_members = [member for member in spare_members if member in receiver.backups]
         for member in sorted(spare_members, key=lambda member: (member.is_serving, bool(member.record.screen_blocks))):

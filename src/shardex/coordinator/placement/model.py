@@ -1,6 +1,7 @@
 """The working state of one placement round. This package's planning modules perform no I/O."""
 
 import dataclasses
+import random
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,6 +24,9 @@ _TOKEN_OVERHEAD = 500_000
 # About a fifth of a core, added to every block's load so that demand moves nobody until holders are busy. It does not
 # grow with the block: otherwise a large idle model would keep spare members from a small busy one.
 BASE_LOAD = 4e9
+CORE_WORK_PER_S = 2e10  # Multiply-adds.
+SCHEDULER_TOKENS_PER_S = 15_000.0  # What a gateway's core handles.
+_HEAD_TIME_SHARE = 0.5  # Only decode steps run the output head, and they take about this share of a chain's time.
 
 
 class BlockCost(NamedTuple):
@@ -37,11 +41,17 @@ class ModelLoad(NamedTuple):
     demand: float  # Tokens per second.
 
 
+def create_partition_id(generator: random.Random) -> str:
+    return generator.randbytes(8).hex()
+
+
 def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
     architecture = manifest.content.architecture
     costs = []
     for block in manifest.content.blocks:
         parameter_count = architecture.layer_parameter_count * (block.stop_layer - block.start_layer)
+        if block.stop_layer == architecture.layer_count:
+            parameter_count += round(_HEAD_TIME_SHARE * architecture.vocabulary_size * architecture.hidden_size)
         weight_bytes = compute_loaded_size_bytes(architecture, block)
         disk_bytes = sum(key.disk_size_bytes for key in get_shard_keys(manifest, block.file))
         costs.append(

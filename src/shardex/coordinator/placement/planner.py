@@ -8,16 +8,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from shardex.coordinator.placement.chains import ChainMover, reserve_headroom
 from shardex.coordinator.placement.holders import (
     assign_free_members,
     assign_stalled_members,
+    count_allowed_moves,
     create_slots,
     divide_slots,
     follow_demand,
     repair_coverage,
 )
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad
-from shardex.coordinator.placement.partitions import Partitioner
+from shardex.coordinator.placement.partitions import Partitioner, is_spread
 from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
 from shardex.coordinator.placement.screeners import assign_screeners
 from shardex.coordinator.placement.standbys import assign_standbys
@@ -73,10 +75,12 @@ class Planner:
         partitions = state.partitions
         if state.gateway_ids:
             partitions = self._place_members(members, holders, models, state, now_s)
+        # A row is deleted a round after its last member left, so that no member refers to a missing one.
+        used_ids = {record.partition_id for record in state.records.values()}
         return PlacementChanges(
             {key: row for key, row in partitions.items() if key not in state.partitions},
             {each.member_id: each.record for each in members if each.record != state.records[each.member_id]},
-            [key for key in state.partitions if key not in partitions],
+            [key for key in state.partitions if key not in partitions and key not in used_ids],
         )
 
     def _select_replaced_ids(self, state: PlacementInput) -> set[str]:
@@ -139,7 +143,10 @@ class Planner:
     ) -> dict[str, PartitionRecord]:
         """Assign blocks, then partitions, then extra blocks. Return the partitions."""
         slots = create_slots(models, holders, state.partitions)
+        spread_models = {each.manifest_id: each for each in models if is_spread(each, state.gateway_count)}
+        reserve_headroom([slot for slot in slots if slot.block.manifest_id in spread_models])
         assign_free_members(slots, holders)
+        partitions = dict(state.partitions)
         is_due = now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S
         if is_due:
             self._repaired_at_s = now_s
@@ -147,10 +154,11 @@ class Planner:
             stalled = [each for each in members if each in others and each.record.is_online and each.record.block]
             repair_coverage(slots)
             assign_stalled_members(slots, stalled)
-            follow_demand(slots, holders)
-        partitioner = Partitioner(
-            state.partitions, members, models, state.gateway_ids, state.gateway_count, self._generator
-        )
+            follow_demand(slots, state.block_costs.keys() - spread_models, count_allowed_moves(holders))
+            if spread_models:
+                mover = ChainMover(slots, models, partitions, state.gateway_ids, self._generator)
+                mover.follow_demand(list(spread_models.values()), count_allowed_moves(holders))
+        partitioner = Partitioner(partitions, members, models, state.gateway_ids, state.gateway_count, self._generator)
         partitioner.assign_partitions(holders)
         partitions = partitioner.partitions
         self._observe_schedulers(partitions, now_s)

@@ -64,11 +64,19 @@ def _assign_local_standbys(
             elif member.record.is_online and not (kept_blocks and may_return(member, costs[kept_blocks[0]])):
                 candidates.append((member, own_slot))
 
-    for block in missing_counts if can_add else ():
-        if missing_counts[block] > loading_counts[block]:
-            for candidate in generator.sample(candidates, min(len(candidates), _CANDIDATE_COUNT)):
-                member, own_slot = candidate
-                if is_suitable(member, own_slot, block):
-                    missing_counts[block] -= 1
-                    member.set_blocks(own_slot.block, (block,))
-                    candidates.remove(candidate)
+    def add_standby(block: BlockId) -> bool:
+        for candidate in generator.sample(candidates, min(len(candidates), _CANDIDATE_COUNT)):
+            member, own_slot = candidate
+            if is_suitable(member, own_slot, block):
+                missing_counts[block] -= 1
+                member.set_blocks(own_slot.block, (block,))
+                candidates.remove(candidate)
+                return True
+        return False
+
+    # The block with the fewest loaders comes first, because the members may not suffice for all.
+    blocks_in_need = [block for block in missing_counts if can_add and missing_counts[block] > loading_counts[block]]
+    while blocks_in_need and candidates:
+        block = max(blocks_in_need, key=lambda each: missing_counts[each] - loading_counts[each])
+        if not add_standby(block) or missing_counts[block] <= loading_counts[block]:
+            blocks_in_need.remove(block)
