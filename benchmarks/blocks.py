@@ -91,7 +91,7 @@ def main() -> None:
     arguments = parser.parse_args()
     for case in itertools.product(arguments.shapes, arguments.formats, arguments.thread_counts):
         block, size_bytes = create_block(*case)
-        flop_count = 2 * block.manifest.architecture.layer_parameter_count * SHAPES[case[0]][2]
+        flop_count = 2 * block.manifest.architecture.count_parameters(range(SHAPES[case[0]][2]))
         cells = []
         for name in arguments.passes:
             stream_count, cached_count, row_count = map(int, name.replace("x", "+").split("+"))

@@ -21,19 +21,20 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.tolerance.inputs import BLOCK_COUNT, FAMILIES, SEARCHED_FAMILIES, Model
+from benchmarks.tolerance.inputs import BLOCK_COUNT, EXPERT_FAMILIES, FAMILIES, SEARCHED_FAMILIES, Model
 from benchmarks.tolerance.members import Member, create_members
 from benchmarks.tolerance.remote import CPU_FEATURES, start_remote_member
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
 from shardex.model.arrays import REFERENCE_DTYPE
+from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 
 SCORE_THRESHOLDS = (1e-6, 1e-5, 3e-5, 1e-4, 5e-4, 1e-3, 1e-2, 0.1)
 # The share of the comparisons of each family. Long jobs and escalations cost the most.
 FAMILY_SHARES = dict.fromkeys(FAMILIES, 0.12) | {"natural": 0.2, "one_token": 0.3, "long": 0.001}
-FAMILY_SHARES |= dict.fromkeys(SEARCHED_FAMILIES, 0.01)
+FAMILY_SHARES |= dict.fromkeys(SEARCHED_FAMILIES, 0.01) | {"ties": 0.03}
 BATCH_JOB_COUNT = 64
 
 
@@ -87,8 +88,9 @@ def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequ
 def measure_family(
     model: Model, block_index: int, family: str, comparison_count: int, seed: int, cpu_names: Sequence[str] = ()
 ) -> Tally:
-    generator = np.random.default_rng([seed, block_index, FAMILIES.index(family)])
-    members = create_members(model.blocks[block_index], model.tensors, generator)
+    generator = np.random.default_rng([seed, block_index, EXPERT_FAMILIES.index(family)])
+    block = model.blocks[block_index]
+    members = create_members(block, model.tensors, model.create_transformers_block(block), generator)
     judge = CountingBlock(model.manifest, block_index, model.tensors)
     create_jobs = model.create_job_source(block_index, family, generator)
     tally = Tally()
@@ -103,7 +105,7 @@ def measure_family(
 
 def plan_tasks(comparison_count: int, seed_count: int) -> Iterator[tuple[int, str, int, int]]:
     """Yield (block index, family, comparison count, seed). The first block takes only token IDs."""
-    for family in reversed(FAMILIES):
+    for family in reversed(EXPERT_FAMILIES):
         block_indices = range(0 if family in ("natural", "one_token", "long") else 1, BLOCK_COUNT)
         count = int(comparison_count * FAMILY_SHARES[family]) // (len(block_indices) * seed_count) + 1
         yield from ((index, family, count, seed) for seed in range(seed_count) for index in block_indices)
@@ -122,13 +124,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model_directory", type=Path)
     parser.add_argument("--comparison-count", type=int, default=100_000)
-    parser.add_argument("--families", nargs="+", choices=FAMILIES, default=FAMILIES)
+    parser.add_argument("--families", nargs="+", choices=EXPERT_FAMILIES)
     parser.add_argument("--seed-count", type=int, default=1, help="searches per block and searched family")
     parser.add_argument("--cpu-names", nargs="*", choices=CPU_FEATURES, default=[], help="more compilation targets")
     parser.add_argument("--wire-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
+    has_experts = read_config(arguments.model_directory).architecture.experts is not None
+    arguments.families = arguments.families or (EXPERT_FAMILIES if has_experts else FAMILIES)
     tasks = [
         task for task in plan_tasks(arguments.comparison_count, arguments.seed_count) if task[1] in arguments.families
     ]

@@ -10,17 +10,21 @@ import numpy as np
 import torch
 from tokenizers import Tokenizer
 
-from benchmarks.tolerance.members import TransformersBlock
+from benchmarks.tolerance.members import TransformersBlock, TransformersExpertBlock
+from benchmarks.tolerance.ties import create_tied_states
 from shardex.manifest.schema import KvDtype, WireDtype
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
+from shardex.model.execution.routing import insert_digests
 from shardex.model.job import JobInput, Sampling
+from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model
 from shardex.model.wire import encode_states
 
 BLOCK_COUNT = 4
 SEARCHED_FAMILIES = ("zero_update", "amplification")
 FAMILIES = ("natural", "one_token", "long", "scaled", "repeated", "one_hot", "massive_channel", *SEARCHED_FAMILIES)
+EXPERT_FAMILIES = (*FAMILIES, "ties")  # In "ties", the first router has an exact tie at every position.
 
 
 class Model:
@@ -41,6 +45,12 @@ class Model:
         tokenizer = Tokenizer.from_file(str(directory / "tokenizer.json"))
         self.corpus = np.array(tokenizer.encode(" ".join(" ".join(topics.values()).split()[:30_000])).ids)
 
+    def create_transformers_block(self, block: Block, is_rounded: bool = True) -> TransformersBlock:
+        """Unless `is_rounded`, its KV cache is float32, whatever the contract says."""
+        if self.manifest.architecture.experts:
+            return TransformersExpertBlock(block, self.directory, is_rounded and self.manifest.contract.is_kv_int16)
+        return TransformersBlock(block, self.tensors, "" if is_rounded else "sdpa")
+
     def create_job_source(
         self, block_index: int, family: str, generator: np.random.Generator
     ) -> Callable[[int], list[JobInput]]:
@@ -55,12 +65,12 @@ class Model:
             rows = search_zero_update(block, rows[-2:], self._search_step_count // 10)
         elif family == "amplification":
             rows = search_amplification(
-                TransformersBlock(block, self.tensors, "sdpa"), rows[:4], self._search_step_count
+                self.create_transformers_block(block, is_rounded=False), rows[:4], self._search_step_count
             )
+        elif family == "ties":
+            rows = create_tied_states(block, rows, len(rows), len(rows))
         vary = functools.partial(_vary_rows, family, rows, generator)
-        return lambda count: [
-            _create_job(*_encode_rows(vary(), block.layout.input_dtype), generator) for _ in range(count)
-        ]
+        return lambda count: [_create_job(*_encode_rows(vary(), block.layout), generator) for _ in range(count)]
 
     def _create_natural_jobs(self, block_index: int, lengths: Array, generator: np.random.Generator) -> list[JobInput]:
         """Run prose, or random tokens, through the blocks before `block_index`."""
@@ -80,15 +90,17 @@ def _create_job(payload: bytes, length: int, generator: np.random.Generator) -> 
     return JobInput(payload, prompt_token_count, Sampling(temperature, top_p, int(generator.integers(1 << 63))))
 
 
-def _encode_rows(rows: Array, wire_dtype: WireDtype) -> tuple[bytes, int]:
+def _encode_rows(rows: Array, layout: BlockLayout) -> tuple[bytes, int]:
     """Scale any row that is outside the default admissible range to just inside it."""
     rms = np.sqrt(np.mean(np.square(rows, dtype=np.float64), -1, keepdims=True))
-    return encode_states(rows * (rms.clip(1.001e-6, 0.999e4) / rms), wire_dtype), len(rows)
+    content = encode_states(rows * (rms.clip(1.001e-6, 0.999e4) / rms), layout.input_dtype)
+    digests = bytes(len(rows) * layout.input_row_size_bytes - len(content))
+    return insert_digests(content, len(rows), digests, 0), len(rows)
 
 
 def _vary_rows(family: str, rows: Array, generator: np.random.Generator) -> Array:
     """Return a fresh member of `family`, derived from natural or searched `rows`."""
-    if family not in SEARCHED_FAMILIES:
+    if family not in (*SEARCHED_FAMILIES, "ties"):
         rows = rows[: generator.integers(1, 5)]
     noise = generator.standard_normal(rows.shape)
     row_noise = noise * rows.std(-1, keepdims=True)

@@ -2,21 +2,32 @@
 
 import functools
 import itertools
+import sys
 from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 
 import numpy as np
 import torch
-from transformers import AttentionInterface, LlamaConfig
+from transformers import AttentionInterface, AutoModelForCausalLM, LlamaConfig, Mxfp4Config
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 from transformers.models.llama.modeling_llama import LlamaDecoderLayer
 
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.execution.rope import compute_frequencies
+from shardex.model.execution.routing import Router, extend_digests
+from shardex.model.families import FAMILIES
 from shardex.model.job import JobInput
 from shardex.model.kernels.program import MIN_SCALE
 
 Member = Callable[[Sequence[JobInput]], list[bytes]]
+
+
+def encode_edge(block: Block, job: JobInput, states: Array, digests: bytes | bytearray) -> bytes:
+    """Return a job's output, after its trace if it has one."""
+    layout = block.layout
+    trace = layout.create_trace(digests, job.prompt_token_count) if digests and layout.is_last else b""
+    return trace + block.encode_output(job, states, digests)
 
 
 def run_in_steps(block: Block, batch_size: int, jobs: Sequence[JobInput]) -> list[bytes]:
@@ -24,9 +35,9 @@ def run_in_steps(block: Block, batch_size: int, jobs: Sequence[JobInput]) -> lis
     row_size_bytes = block.layout.input_row_size_bytes
     outputs = [b""] * len(jobs)
     for start in range(0, len(jobs), batch_size):
-        queues = {}
+        queues, caches = {}, {}
         for index, job in enumerate(jobs[start : start + batch_size], start):
-            cache = block.create_cache(block.layout.count_positions(job.payload))
+            cache = caches[index] = block.create_cache(block.layout.count_positions(job.payload))
             offsets = [0, *range(job.prompt_token_count * row_size_bytes, len(job.payload) + 1, row_size_bytes)]
             queues[index] = [
                 BlockStep(cache, job.payload[start:stop], job.sampling) for start, stop in itertools.pairwise(offsets)
@@ -36,12 +47,19 @@ def run_in_steps(block: Block, batch_size: int, jobs: Sequence[JobInput]) -> lis
                 indices, block.run_steps([queues[index].pop(0) for index in indices]), strict=True
             ):
                 outputs[index] += output
+        for index, cache in caches.items() if block.layout.routing_size_bytes and block.layout.is_last else ():
+            trace = block.layout.create_trace(cache.routing_digests, jobs[index].prompt_token_count)
+            outputs[index] = trace + outputs[index]
     return outputs
 
 
 def run_with_matmul(block: Block, matmul: Callable[..., Array], jobs: Sequence[JobInput]) -> list[bytes]:
-    states = block.compute_states(jobs, matmul=matmul)
-    return [block.encode_output(*pair) for pair in zip(jobs, states, strict=True)]
+    outputs = []
+    for job in jobs:
+        states = block.compute_routed_states(job, router := Router(), matmul=matmul)
+        digests = router.compute_digests(block.layout.read_input_digests(job.payload))
+        outputs.append(encode_edge(block, job, states, digests))
+    return outputs
 
 
 def multiply_in_reverse(left: Array, right: Array, out: Array | None = None) -> Array:
@@ -67,11 +85,13 @@ def round_to_integers(bit_count: int, heads: torch.Tensor) -> torch.Tensor:
     return (heads / steps).round() * steps
 
 
-def register_attention(name: str, alter_heads: Callable[[torch.Tensor], torch.Tensor]) -> str:
+def register_attention(
+    name: str, alter_heads: Callable[[torch.Tensor], torch.Tensor], forward=sdpa_attention_forward
+) -> str:
     """Register causal attention whose keys and values pass through `alter_heads`, and return `name`."""
 
     def attend(module, queries, keys, values, *arguments, **options):
-        return sdpa_attention_forward(module, queries, alter_heads(keys), alter_heads(values), *arguments, **options)
+        return forward(module, queries, alter_heads(keys), alter_heads(values), *arguments, **options)
 
     AttentionInterface.register(name, attend)
     return name
@@ -127,12 +147,64 @@ class TransformersBlock:
         states = self.compute_states(torch.nn.utils.rnn.pad_sequence(inputs, batch_first=True)).numpy()
         torch.set_flush_denormal(False)
         return [
-            block.encode_output(job, job_states[block.layout.get_first_output_position(job) : len(job_inputs)])
-            for job, job_states, job_inputs in zip(jobs, states, inputs, strict=True)
+            encode_edge(
+                block,
+                job,
+                states[index, block.layout.get_first_output_position(job) : len(inputs[index])],
+                self.compute_digests(job, index, len(jobs)),
+            )
+            for index, job in enumerate(jobs)
         ]
 
+    def compute_digests(self, job: JobInput, job_index: int, job_count: int) -> bytearray:
+        """Return the routing digests of one sequence of the latest batch."""
+        return bytearray()
 
-def create_members(block: Block, tensors: Mapping[str, Array], generator: np.random.Generator) -> dict[str, Member]:
+
+class TransformersExpertBlock(TransformersBlock):
+    """The same for a mixture of experts, whose layers transformers loads from `directory`."""
+
+    def __init__(self, block: Block, directory: Path, is_kv_int16: bool) -> None:
+        self._block, self._choices = block, []
+        options = {"dtype": torch.float32, "experts_implementation": "eager"}
+        if FAMILIES[block.manifest.architecture.family].has_mxfp4_experts:
+            options["quantization_config"] = Mxfp4Config(dequantize=True)
+        model = torch.nn.Module.float(AutoModelForCausalLM.from_pretrained(directory, **options)).requires_grad_(False)
+        attend = sys.modules[type(model).__module__].eager_attention_forward
+        alter_heads = functools.partial(round_to_integers, 16) if is_kv_int16 else lambda heads: heads
+        model.config._attn_implementation_internal = register_attention(f"experts_{is_kv_int16}", alter_heads, attend)
+        self._layer_indices, self._rotary = block.manifest.blocks[block.block_index].layers, model.model.rotary_emb
+        self.layers = model.model.layers[self._layer_indices.start : self._layer_indices.stop]
+        for layer in self.layers:
+            if hasattr(layer.mlp, "experts"):
+                layer.mlp.experts.register_forward_pre_hook(lambda _, inputs: self._choices.append(inputs[1]))
+
+    def compute_states(self, states: torch.Tensor) -> torch.Tensor:
+        architecture, positions = self._block.manifest.architecture, torch.arange(states.shape[1])
+        angles = positions[None, :, None] * torch.tensor(compute_frequencies(architecture))
+        if self._rotary(states, positions[None])[0].shape[-1] > angles.shape[-1]:
+            angles = angles.tile(2)
+        rotations = [(self._rotary.attention_scaling * each).float() for each in (angles.cos(), angles.sin())]
+        distances = positions[:, None] - positions
+        self._choices.clear()
+        for index, layer in zip(self._layer_indices, self.layers, strict=True):
+            window = architecture.get_window(index)
+            is_visible = (distances >= 0) & (distances < (window.length if window else len(positions)))
+            states = layer(states, attention_mask=is_visible.float().log()[None, None], position_embeddings=rotations)
+            if not architecture.is_routed(index):
+                self._choices.append(torch.arange(architecture.experts.active_count).repeat(states[..., 0].numel(), 1))
+        return states
+
+    def compute_digests(self, job: JobInput, job_index: int, job_count: int) -> bytearray:
+        input_digests, digests = self._block.layout.read_input_digests(job.payload), bytearray()
+        choices = torch.stack([each.unflatten(0, (job_count, -1))[job_index] for each in self._choices]).numpy()
+        extend_digests(digests, input_digests, choices[:, : len(input_digests)], 0)
+        return digests
+
+
+def create_members(
+    block: Block, tensors: Mapping[str, Array], transformers_block: TransformersBlock, generator: np.random.Generator
+) -> dict[str, Member]:
     """Return the honest members of `block`, by name. Their drift is exactly at the bound."""
     drift = block.manifest.contract.drift_bound
     drifting_block = Block(block.manifest, block.block_index, tensors, drift)
@@ -151,7 +223,7 @@ def create_members(block: Block, tensors: Mapping[str, Array], generator: np.ran
         "injected_drift": functools.partial(run_in_steps, drifting_block, 16),
         "unbatched": functools.partial(run_in_steps, block, 1),
         "reverse_order": functools.partial(run_with_matmul, block, multiply_in_reverse),
-        "transformers": TransformersBlock(block, tensors).run_jobs,
+        "transformers": transformers_block.run_jobs,
     } | {
         name: functools.partial(run_with_matmul, block, create_drifting_matmul(drift, pattern))
         for name, pattern in sign_patterns.items()

@@ -40,7 +40,9 @@ def main() -> None:
     manifest, tensors = open_model(Path(directory), int(block_count), wire_dtype, kv_dtype=kv_dtype)
     block = Block(manifest, int(block_index), tensors)
     while sys.stdin.buffer.peek(1):
-        pickle.dump(block.replay(pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
+        pickle.dump(
+            [b"".join(block.replay_with_trace(job)) for job in pickle.load(sys.stdin.buffer)], sys.stdout.buffer
+        )
         sys.stdout.buffer.flush()
 
 

@@ -20,7 +20,7 @@ import numpy as np
 import torch
 
 from benchmarks.tolerance.flips import measure_max_ratio
-from benchmarks.tolerance.members import create_members
+from benchmarks.tolerance.members import TransformersBlock, create_members
 from benchmarks.tolerance.remote import CPU_FEATURES, start_remote_member
 from shardex.audit.judge import judge_jobs
 from shardex.model.arrays import Array
@@ -61,7 +61,7 @@ def main() -> None:
     manifest, tensors = open_model(directory, arguments.block_count, "int16", kv_dtype=arguments.kv_dtype)
     block, conviction_count = Block(manifest, len(manifest.blocks) - 1, tensors), 0
     with contextlib.ExitStack() as stack:
-        members = create_members(block, tensors, np.random.default_rng(0))
+        members = create_members(block, tensors, TransformersBlock(block, tensors), np.random.default_rng(0))
         members = {name: members[name] for name in ("injected_drift", "reverse_order", "transformers")}
         for name in arguments.cpu_names:
             members[name] = stack.enter_context(start_remote_member(directory, block, name))

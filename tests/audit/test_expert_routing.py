@@ -35,7 +35,7 @@ from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkp
 PROMPT_LENGTH, POSITION_COUNT = 270, 290
 
 
-FLOAT32_MODELS = [("mixtral", "float32"), ("qwen3_moe", "float32")]
+FLOAT32_MODELS = [("mixtral", "float32"), ("qwen3_moe", "float32"), ("gpt_oss", "float32"), ("glm4_moe", "float32")]
 # The smallest gap, and the effect of one swap in a last block's prompt, are within the noise of an int16 cache.
 with_float32_cache = pytest.mark.parametrize("model", FLOAT32_MODELS, ids="-".join, indirect=True)
 
@@ -44,7 +44,8 @@ with_float32_cache = pytest.mark.parametrize("model", FLOAT32_MODELS, ids="-".jo
 def model(request, tmp_path_factory):
     family, kv_dtype = request.param
     directory = tmp_path_factory.mktemp(family)
-    write_checkpoint(directory, create_config(family, num_hidden_layers=12, initializer_range=0.08))
+    scale = 0.12 if family == "glm4_moe" else 0.08  # Beside a shared MLP, one expert changes less.
+    write_checkpoint(directory, create_config(family, num_hidden_layers=12, initializer_range=scale))
     return open_model(directory, block_count=4, kv_dtype=kv_dtype)
 
 

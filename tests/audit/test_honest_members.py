@@ -10,11 +10,12 @@ from huggingface_hub import snapshot_download
 from benchmarks.tolerance.cancellation import create_block, judge_claims
 from benchmarks.tolerance.flips import measure_max_ratio
 from benchmarks.tolerance.honest import measure_family
-from benchmarks.tolerance.inputs import FAMILIES, Model
+from benchmarks.tolerance.inputs import EXPERT_FAMILIES, FAMILIES, Model
 from benchmarks.tolerance.thresholds import WEAKENINGS
 from shardex.audit import judge
 from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
+from tests.model.checkpoints import write_standin_like
 
 
 @pytest.fixture(scope="module", params=[("float32", "float32"), ("int16", "float32"), ("int16", "int16")], ids="-".join)
@@ -31,6 +32,17 @@ def test_no_honest_member_is_convicted(standin, family, block_index):
     assert tally.counts["convictions"] == 0
     if family in ("natural", "one_token", "long"):
         assert tally.counts["screen_disagreements"] == tally.counts["above_0.0001"] == 0
+
+
+@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe"])
+def test_no_honest_member_of_a_mixture_of_experts_is_convicted(tmp_path, model_type):
+    write_standin_like(tmp_path, model_type)
+    model = Model(tmp_path, "float32", search_step_count=20)
+    for family in EXPERT_FAMILIES:
+        tally = measure_family(model, 3, family, comparison_count=9 if family == "long" else 90, seed=0)
+        assert tally.counts["convictions"] == 0
+        if family in ("natural", "long", "ties"):  # With ties, members run different experts.
+            assert bool(tally.counts["screen_disagreements"]) == (family == "ties")
 
 
 def test_judge_without_noisy_runs_convicts_honest_members(standin, monkeypatch):

@@ -57,6 +57,59 @@ async def test_families_match_transformers_and_only_cheaters_are_convicted(start
     assert not cluster.registry.suspensions.rows
 
 
+@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe"])
+async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(start_cluster, tmp_path, model_type):
+    config = create_config(model_type, num_hidden_layers=8, max_position_embeddings=1024, initializer_range=0.1)
+    oracle, name = write_checkpoint(tmp_path / "model", config), str(tmp_path / "model")
+    settings = {"min_prefix_multiplication_count": 1}
+    cluster = await start_cluster(
+        models=(name,), draft_model=name, standin_count=0, member_count=8, drift=1e-6, node_settings=settings
+    )
+    body = {"model": name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
+    pids, generator = {node.id: node.pid for node in cluster.description.nodes}, torch.Generator().manual_seed(0)
+    prompt = torch.randint(VOCABULARY_SIZE, [200], generator=generator).tolist()
+
+    def assert_tokens_match(token_ids):
+        """An int16 KV cache may decide a near tie otherwise."""
+        logits = oracle(torch.tensor([prompt + token_ids[:-1]])).logits[0, len(prompt) - 1 :]
+        assert (logits.amax(1) - logits[range(len(token_ids)), token_ids]).max() < 2e-3
+
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+
+        async def send_request():
+            response = await client.post_json("/v1/completions", body | {"prompt": prompt, "max_tokens": 40})
+            assert_tokens_match(response["choices"][0]["token_ids"])
+            return response
+
+        async def send_request_and_count_drafts():
+            await send_request()
+            return await fetch_metric(cluster, "drafts_accepted_total") > 10
+
+        await wait_until(send_request_and_count_drafts)
+        response, token_ids = await send_request(), []
+        assert response["usage"]["prompt_tokens_details"]["cached_tokens"] > 100
+        async for event in client.stream_events("/v1/completions", body | {"prompt": prompt, "max_tokens": 400}):
+            if not token_ids:
+                os.kill(pids[response["shardex"]["jobs"][1]["member_id"]], signal.SIGKILL)
+            token_ids += event["choices"][0]["token_ids"]
+        assert len(token_ids) == 400
+        assert_tokens_match(token_ids)
+        assert await fetch_metric(cluster, "failovers_total") > 0
+
+        cheater_ids = {(await cluster.add_member(behavior)).id for behavior in ("fewer-experts=1", "one-layer=1")}
+
+        async def send_requests_until_convicted():
+            prompts = torch.randint(VOCABULARY_SIZE, [4, 20], generator=generator).tolist()
+            requests = (client.post_json("/v1/completions", body | {"prompt": ids, "max_tokens": 4}) for ids in prompts)
+            for result in await asyncio.gather(*requests, return_exceptions=True):
+                assert isinstance(result, dict | ApiError)
+            await cluster.registry.refresh()
+            return cheater_ids <= cluster.registry.convictions.rows.keys()
+
+        await wait_until(send_requests_until_convicted, timeout_s=120)
+    assert cluster.registry.convictions.rows.keys() == cheater_ids
+
+
 async def test_mixture_of_experts_reuses_a_prefix_and_resumes_after_a_failure(start_cluster, tmp_path):
     write_checkpoint(tmp_path / "model", create_config("mixtral", num_hidden_layers=8, max_position_embeddings=2048))
     name, settings = str(tmp_path / "model"), {"min_prefix_multiplication_count": 1}

@@ -6,8 +6,11 @@ from unittest import mock
 
 import safetensors.torch
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForImageTextToText
+from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForImageTextToText, Mxfp4Config
 
+from shardex.model.standin import write_standin
+
+ORIGINAL_LENGTH = {"original_max_position_embeddings": 64}
 FAMILY_SETTINGS = {
     "mistral": {"sliding_window": 70},
     "mixtral": {"num_local_experts": 8, "num_experts_per_tok": 2},
@@ -21,6 +24,21 @@ FAMILY_SETTINGS = {
         "sliding_window": 64,
         "sliding_window_pattern": 3,
         "rope_scaling": {"rope_type": "linear", "factor": 8.0},
+    },
+    "gpt_oss": {  # MXFP4 needs multiples of 32.
+        "hidden_size": 96,
+        "intermediate_size": 160,
+        "head_dim": 20,
+        "num_local_experts": 10,
+        "sliding_window": 70,
+        "rope_parameters": {"rope_type": "yarn", "factor": 8.0, "truncate": False} | ORIGINAL_LENGTH,
+    },
+    "glm4_moe": {
+        "head_dim": 40,
+        "attention_bias": True,
+        "n_routed_experts": 20,
+        "num_experts_per_tok": 4,
+        "moe_intermediate_size": 56,
     },
 }
 VOCABULARY_SIZE = 203
@@ -41,11 +59,62 @@ def write_checkpoint(directory: Path, config, dtype: torch.dtype = torch.float32
     model = auto_class.from_config(config)
     for name, parameter in model.named_parameters():
         if name.endswith("bias"):
-            parameter.data.uniform_(-0.5, 0.5)
+            limit = 0.1 if config.model_type == "gpt_oss" else 0.5  # Its many biases would determine the routing.
+            parameter.data.uniform_(-limit, limit)
         elif "norm" in name:
             parameter.data += torch.rand_like(parameter) - 0.5
+        elif name.endswith("sinks"):
+            parameter.data.uniform_(-2, 6)
+    for name, offsets in model.named_buffers():
+        if name.endswith("e_score_correction_bias"):
+            offsets.uniform_(-0.1, 0.1)
     model.to(dtype).save_pretrained(directory, max_shard_size="500KB")
+    if config.model_type == "gpt_oss":
+        return convert_experts_to_mxfp4(directory)
     return auto_class.from_pretrained(directory, dtype=torch.float32)
+
+
+def write_standin_like(directory: Path, model_type: str):
+    """Save four layers with a stand-in's tokenizer. In GLM, a dense layer precedes them."""
+    write_standin(directory, "tiny", 0)
+    (directory / "model.safetensors").unlink()
+    layer_count = 5 if model_type == "glm4_moe" else 4
+    settings = {"vocab_size": 1024, "num_hidden_layers": layer_count, "max_position_embeddings": 1024}
+    return write_checkpoint(directory, create_config(model_type, **settings))
+
+
+def remove_tensors(directory: Path) -> dict[str, torch.Tensor]:
+    tensors = {}
+    for path in directory.glob("model*.safetensors"):
+        tensors |= safetensors.torch.load(path.read_bytes())
+    for path in directory.glob("model*"):
+        path.unlink()
+    return tensors
+
+
+def save_quantized_tensors(directory: Path, tensors: dict[str, torch.Tensor], quantization: dict) -> None:
+    safetensors.torch.save_file(tensors, directory / "model.safetensors", {"format": "pt"})
+    settings = json.loads((directory / "config.json").read_text()) | {"quantization_config": quantization}
+    (directory / "config.json").write_text(json.dumps(settings))
+
+
+def convert_experts_to_mxfp4(directory: Path):
+    """Give the experts random codes of the same magnitude, in the tensors of openai/gpt-oss-20b."""
+    tensors = remove_tensors(directory)
+    for name in [name for name in tensors if name.endswith("_proj")]:
+        expert_count, input_size, row_count = (values := tensors.pop(name)).shape
+        shape, exponent = (expert_count, row_count, input_size // 32), 125 + int(values.float().std().log2().round())
+        tensors[f"{name}_blocks"] = torch.randint(256, (*shape, 16), dtype=torch.uint8)
+        tensors[f"{name}_scales"] = torch.randint(exponent - 1, exponent + 2, shape, dtype=torch.uint8)
+    save_quantized_tensors(directory, tensors, {"quant_method": "mxfp4"})
+    return load_mxfp4_checkpoint(directory)
+
+
+def load_mxfp4_checkpoint(directory: Path):
+    quantization = Mxfp4Config(dequantize=True)
+    return torch.nn.Module.float(
+        AutoModelForCausalLM.from_pretrained(directory, dtype=torch.float32, quantization_config=quantization)
+    )
 
 
 def write_mistral3_checkpoint(directory: Path):
@@ -64,21 +133,15 @@ def write_fp8_checkpoint(directory: Path):
     """Save a Qwen3-MoE with the tensors of Qwen3-30B-A3B-FP8, and return it as transformers dequantizes it."""
     config = create_config("qwen3_moe", hidden_size=96, moe_intermediate_size=64, num_experts=8, num_hidden_layers=8)
     write_checkpoint(directory, config, torch.bfloat16)
-    tensors = {}
-    for path in directory.glob("model*.safetensors"):
-        tensors |= safetensors.torch.load(path.read_bytes())
-    for path in directory.glob("model*"):
-        path.unlink()
+    tensors = remove_tensors(directory)
     for name in [name for name in tensors if name.endswith("_proj.weight")]:
         row_count, column_count = tensors[name].shape
         blocks = tensors[name].float().reshape(row_count // 16, 16, column_count // 32, 32)
         scales = blocks.abs().amax((1, 3), keepdim=True) / 448
         tensors[name] = (blocks / scales).reshape(row_count, column_count).to(torch.float8_e4m3fn)
         tensors[f"{name}_scale_inv"] = scales[:, 0, :, 0].contiguous()
-    safetensors.torch.save_file(tensors, directory / "model.safetensors", {"format": "pt"})
     quantization = {"activation_scheme": "dynamic", "fmt": "e4m3", "quant_method": "fp8", "weight_block_size": [16, 32]}
-    settings = json.loads((directory / "config.json").read_text()) | {"quantization_config": quantization}
-    (directory / "config.json").write_text(json.dumps(settings))
+    save_quantized_tensors(directory, tensors, quantization)
     # Transformers asks for accelerate, but does not use it to dequantize.
     with mock.patch("transformers.quantizers.quantizer_finegrained_fp8.is_accelerate_available"):
         model = AutoModelForCausalLM.from_pretrained(directory, dtype=torch.bfloat16)

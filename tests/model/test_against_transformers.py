@@ -20,13 +20,15 @@ from shardex.model.reference import ReferenceModel, encode_tokens, generate_toke
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import (
     FAMILY_SETTINGS,
+    ORIGINAL_LENGTH,
     create_config,
+    load_mxfp4_checkpoint,
+    remove_tensors,
     write_checkpoint,
     write_fp8_checkpoint,
     write_mistral3_checkpoint,
 )
 
-ORIGINAL_LENGTH = {"original_max_position_embeddings": 64}
 CONFIGURATIONS = {
     "multi_head": {"num_key_value_heads": 6},
     "grouped_query": {},
@@ -100,8 +102,42 @@ def test_longrope_matches_within_the_original_context(tmp_path, head_size, rotar
     assert read_config(tmp_path).architecture.context_length == 300
 
 
-def test_experts_match_without_normalized_weights(tmp_path):
-    assert_logits_match(tmp_path, write_checkpoint(tmp_path, create_config("qwen3_moe", norm_topk_prob=False)))
+@pytest.mark.parametrize("model_type", ["qwen3_moe", "glm4_moe"])
+def test_experts_match_without_normalized_weights(tmp_path, model_type):
+    assert_logits_match(tmp_path, write_checkpoint(tmp_path, create_config(model_type, norm_topk_prob=False)))
+
+
+@pytest.mark.parametrize(
+    ("model_type", "settings", "dense_indices"),
+    [
+        ("qwen3_moe", {"mlp_only_layers": [1, 4], "intermediate_size": 700}, (1, 4)),
+        ("qwen3_moe", {"decoder_sparse_step": 2}, (0, 2, 4)),
+        ("glm4_moe", {"first_k_dense_replace": 3, "n_shared_experts": 5}, (0, 1, 2)),
+    ],
+)
+def test_dense_layers_among_experts_match(tmp_path, model_type, settings, dense_indices):
+    assert_logits_match(tmp_path, write_checkpoint(tmp_path, create_config(model_type, **settings)))
+    assert read_config(tmp_path).architecture.dense_layers.layer_indices == dense_indices
+
+
+def test_prediction_layer_of_glm_is_not_published(tmp_path):
+    oracle = write_checkpoint(tmp_path, create_config("glm4_moe"))
+    tensors = remove_tensors(tmp_path) | {"model.layers.5.eh_proj.weight": torch.ones(72, 144)}
+    safetensors.torch.save_file(tensors, tmp_path / "model.safetensors")
+    assert_logits_match(tmp_path, oracle)
+
+
+def test_gpt_oss_matches_beyond_its_clamps(tmp_path):
+    config = create_config("gpt_oss")
+    write_checkpoint(tmp_path, config)
+    tensors = remove_tensors(tmp_path)
+    for name in tensors:
+        if name.endswith("gate_up_proj_bias"):
+            tensors[name] *= 100
+        elif name.endswith("down_proj_scales"):
+            tensors[name] -= 4
+    safetensors.torch.save_file(tensors, tmp_path / "model.safetensors", {"format": "pt"})
+    assert_logits_match(tmp_path, load_mxfp4_checkpoint(tmp_path))
 
 
 def test_text_model_is_extracted_from_multimodal_gemma(tmp_path):
@@ -134,6 +170,10 @@ def test_published_files_of_a_converted_checkpoint_are_the_same_model(tmp_path, 
 def test_omitted_settings_have_the_defaults_of_transformers(tmp_path, model_type):
     settings = {"model_type": model_type, "hidden_size": 4096, "intermediate_size": 128, "num_hidden_layers": 30}
     settings |= {"num_attention_heads": 32, "vocab_size": 40_000}
+    settings |= {
+        "gpt_oss": {"quantization_config": {"quant_method": "mxfp4"}},
+        "glm4_moe": {"attention_bias": True},
+    }.get(model_type, {})
     (tmp_path / "config.json").write_text(json.dumps(settings))
     architecture = read_config(tmp_path).architecture
     AutoConfig.from_pretrained(tmp_path).save_pretrained(tmp_path)

@@ -13,12 +13,21 @@ from llvmlite import binding
 from msgspec.structs import replace
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract, SlidingWindow
+from shardex.manifest.schema import (
+    Architecture,
+    BlockEntry,
+    DenseLayers,
+    Experts,
+    FileEntry,
+    Manifest,
+    NumericContract,
+    SlidingWindow,
+)
 from shardex.model.arrays import BFLOAT16_DTYPE, REFERENCE_DTYPE
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels import launch, program
-from shardex.model.layout import OUTPUT_HEAD_NAME, compute_kv_size_bytes, get_tensor_shapes
+from shardex.model.layout import MXFP4_SUFFIXES, OUTPUT_HEAD_NAME, compute_kv_size_bytes, get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values, widen_values
 from shardex.model.reference import encode_tokens
 from shardex.model.sampling import sample_token
@@ -93,6 +102,32 @@ def test_int16_cache_equals_the_reference(head_size, thread_count, window_length
     )
     assert errors.max() < 5e-4
     assert np.median(errors) < np.median(unrounded_errors) / 2
+
+
+@pytest.mark.usefixtures("use_all_threads")
+@pytest.mark.parametrize("family", ["gpt_oss", "glm4_moe"])
+@pytest.mark.parametrize(("head_size", "thread_count"), [(32, 3), (42, 1), (64, 2)])
+def test_experts_and_sinks_equal_the_reference(family, head_size, thread_count):
+    generator = np.random.default_rng(head_size)
+    manifest, _ = create_model(generator, head_size, Q8_DTYPE)
+    experts = Experts(7, 3, True) if family == "gpt_oss" else Experts(70, 5, True, 90, DenseLayers(450, (0,)))
+    architecture = replace(manifest.architecture, family=family, experts=experts, window=SlidingWindow(9, (0,)))
+    tensors = {}
+    for name, shape in get_tensor_shapes(architecture, range(2)).items():
+        if name.endswith(MXFP4_SUFFIXES):
+            tensors[name] = generator.integers(*(0, 256) if name.endswith("blocks") else (119, 123), shape, np.uint8)
+        else:
+            tensors[name] = (generator.standard_normal(shape) / np.sqrt(np.prod(shape[1:]))).astype("f4")
+    block = Block(replace(manifest, architecture=architecture), 0, tensors, thread_count=thread_count)
+    lengths = [(1, 1), (3, 3), (1, 5), (7, 70), (259, 261), (9, 4)]
+    jobs = [
+        JobInput(encode_tokens(generator.integers(301, size=total)), prompt, Sampling()) for prompt, total in lengths
+    ]
+    for job, batched, expected in zip(
+        jobs, block.compute_states(jobs), block.compute_states(jobs, REFERENCE_DTYPE), strict=True
+    ):
+        np.testing.assert_allclose(batched, expected, atol=1e-4)
+        np.testing.assert_allclose(block.compute_states([job])[0], expected, atol=1e-4)
 
 
 def test_int16_pages_are_half_as_large():

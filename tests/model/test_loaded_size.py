@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.manifest.schema import Architecture, BlockEntry, Experts, FileEntry, Shard
+from shardex.manifest.schema import Architecture, BlockEntry, DenseLayers, Experts, FileEntry, Shard
 from shardex.model import layout
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
@@ -26,11 +26,11 @@ def create_architecture(family, layer_count, expert_count, has_tied_embeddings=F
         rms_norm_epsilon=1e-5,
         rope_theta=1e4,
         has_tied_embeddings=has_tied_embeddings,
-        experts=Experts(expert_count, 1, True) if FAMILIES[family].expert_names else None,
+        experts=Experts(expert_count, 1, True, 21, DenseLayers(75, (0, 2))) if FAMILIES[family].expert_names else None,
     )
 
 
-@pytest.mark.parametrize("family", FAMILIES)
+@pytest.mark.parametrize("family", sorted(FAMILIES.keys() - {"gpt_oss"}))  # Its experts are not matrices in a file.
 @pytest.mark.parametrize("has_tied_embeddings", [False, True])
 def test_loaded_size_includes_the_padding_of_every_matrix(family, has_tied_embeddings):
     architecture = create_architecture(family, 4, 5, has_tied_embeddings)
@@ -42,6 +42,6 @@ def test_loaded_size_includes_the_padding_of_every_matrix(family, has_tied_embed
 
 
 def test_loaded_size_does_not_list_every_layer_and_expert(monkeypatch):
-    for name in ("get_tensor_shapes", "list_mlp_names"):
+    for name in ("get_tensor_shapes", "_get_layer_shapes"):
         monkeypatch.setattr(layout, name, mock.Mock(side_effect=AssertionError(f"{name} was called")))
     assert layout.compute_loaded_size_bytes(create_architecture("mixtral", 1024, 512), BlockEntry(0, 1024, FILE)) > 1000

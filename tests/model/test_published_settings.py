@@ -17,6 +17,9 @@ from shardex.trust.identity import Identity
 from tests.model.checkpoints import create_config, write_mistral3_checkpoint
 
 FAMILY_VALUES = {
+    "n_routed_experts": 7,
+    "n_shared_experts": 2,
+    "first_k_dense_replace": 2,
     "use_sliding_window": False,
     "norm_topk_prob": False,
     "attention_bias": True,
@@ -58,6 +61,8 @@ def pack_directory(directory):
 @pytest.mark.parametrize("model_type", FAMILIES)
 def test_setting_of_another_family_is_ignored(tmp_path, model_type):
     create_config(model_type).save_pretrained(tmp_path)
+    if FAMILIES[model_type].has_mxfp4_experts:
+        update_json(tmp_path / "config.json", quantization_config={"quant_method": "mxfp4"})
     expected = read_config(tmp_path).architecture
     own_names = AutoConfig.for_model(model_type).to_dict().keys()
     update_json(tmp_path / "config.json", **{name: FAMILY_VALUES[name] for name in FAMILY_VALUES.keys() - own_names})

@@ -39,7 +39,7 @@ class ReferenceTrace(RunObserver):
     def observe_norm(self, rows: Array, gains: Array, positions: slice) -> None:
         self.sketches.append(self.compute_sketch(rows, gains))
 
-    def observe_attention(self, queries: Array, keys: Array, window_length: int) -> None:
+    def observe_attention(self, queries: Array, keys: Array, window_length: int, sinks: Array | None) -> None:
         self.queries.append(queries.astype(np.float32))
         if keys.shape[-1] == len(self.errors):  # The layer's last tile.
             self.keys.append(keys.astype(np.float32))
@@ -70,7 +70,7 @@ class _Comparison(RunObserver):
         differences = self._trace.compute_sketch(rows, gains) - next(self._sketches)
         self._trace.raise_errors(positions, np.sqrt(np.vecdot(differences, differences) / SKETCH_SIZE))
 
-    def observe_attention(self, queries: Array, keys: Array, window_length: int) -> None:
+    def observe_attention(self, queries: Array, keys: Array, window_length: int, sinks: Array | None) -> None:
         reference_queries, reference_keys = next(self._queries), self._trace.keys[self._layer_index]
         first_position = keys.shape[-1] - queries.shape[2]
         for start in range(0, queries.shape[2], _QUERY_TILE_SIZE):
@@ -78,21 +78,25 @@ class _Comparison(RunObserver):
             stop = min(first_position + start + _QUERY_TILE_SIZE, keys.shape[-1])
             visible = np.s_[..., max(first_position + start + 1 - window_length, 0) if window_length else 0 : stop]
             scores, reference = queries[tile] @ keys[visible], reference_queries[tile] @ reference_keys[visible]
-            errors = _measure_score_errors(scores, reference, window_length)
+            errors = _measure_score_errors(scores, reference, window_length, sinks)
             self._trace.raise_errors(slice(first_position + start, stop), SCORE_ERROR_WEIGHT * errors)
         self._layer_index += keys.shape[-1] == len(self._trace.errors)
 
 
-def _measure_score_errors(scores: Array, reference: Array, window_length: int) -> Array:
+def _measure_score_errors(scores: Array, reference: Array, window_length: int, sinks: Array | None) -> Array:
     """Return, per query, how far the score of any key that matters moved against that of the best key.
 
-    The queries belong to the last positions of the keys. Both arrays are overwritten.
+    The queries belong to the last positions of the keys. Both arrays are overwritten. A sink counts as a key
+    without error, so a shift of all other scores is an error too.
     """
     query_count, key_count = scores.shape[-2:]
     scores -= reference
     reference[..., -query_count:] += np.triu(np.full((query_count, query_count), -np.inf, np.float32), 1)
     if 0 < window_length < key_count:
         reference[..., np.tri(query_count, key_count, key_count - query_count - window_length, bool)] = -np.inf
+    if sinks is not None:
+        column = np.broadcast_to(sinks, (*scores.shape[:-1], 1))
+        scores, reference = np.append(scores, np.zeros_like(column), -1), np.append(reference, column, -1)
     best_indices = reference.argmax(-1, keepdims=True)
     scores -= np.take_along_axis(scores, best_indices, -1)
     errors = np.abs(scores, scores)

@@ -112,7 +112,7 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     """Return the peak memory of `judge_jobs` beside the weights and the claims. The float64 run determines it."""
     architecture, entry = manifest.architecture, manifest.blocks[block_index]
     state_size = pad_to_panels(max(architecture.hidden_size, architecture.head_count * architecture.head_size))
-    mlp_size = pad_to_panels(architecture.intermediate_size)
+    mlp_size = pad_to_panels(architecture.max_intermediate_size)
     # The claimed and computed states, one layer's keys and values, and three arrays of scores for 64 queries.
     position_size = (
         4 * state_size + 2 * architecture.kv_head_count * architecture.head_size + 192 * architecture.head_count

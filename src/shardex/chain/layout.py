@@ -44,7 +44,7 @@ class ChainLayout:
         # The memory that one position takes in each block's KV cache and as evidence.
         self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]
         # The weights that each block multiplies for one position.
-        self.parameter_counts = [layer_count * architecture.layer_parameter_count for layer_count in layer_counts]
+        self.parameter_counts = [architecture.count_parameters(block.layers) for block in manifest.blocks]
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
         # The multiplications of one query with one earlier position.
         self.attention_counts = [2 * count * architecture.head_count * architecture.head_size for count in layer_counts]

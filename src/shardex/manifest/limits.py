@@ -1,5 +1,6 @@
 """The limits and consistency rules of a manifest's fields."""
 
+import itertools
 import re
 
 from shardex.errors import InvalidInputError
@@ -7,6 +8,7 @@ from shardex.manifest.schema import (
     CHUNK_SIZE_BYTES,
     MAX_SHARD_SIZE_BYTES,
     Architecture,
+    DenseLayers,
     FileEntry,
     Manifest,
     NumericContract,
@@ -26,6 +28,7 @@ MAX_INPUT_RMS = 1e8
 MAX_EOS_TOKEN_COUNT = 64
 MAX_CREDIT_PER_TOKEN = 1_000_000
 
+_MXFP4_GROUP_SIZE = 32
 _DIGEST_PATTERN = r"[0-9a-f]{64}"
 _NAME_PATTERN = r"[^\x00-\x1f\x7f-\x9f]{1,256}"
 # One path component that does not start with a dot, so a path cannot leave its directory.
@@ -86,8 +89,14 @@ def check_architecture(architecture: Architecture) -> None:
     if experts := architecture.experts:
         check_range("experts.count", experts.count, 2, 512)
         check_range("experts.active_count", experts.active_count, 1, min(experts.count - 1, 32))
-    if (experts is None) == (architecture.family in ("mixtral", "qwen3_moe")):
-        raise InvalidInputError(f"experts={experts} does not fit family={architecture.family}")
+        check_range("experts.shared_size", experts.shared_size, 0, 1 << 18)
+    if (experts is None) == (architecture.family in ("mixtral", "qwen3_moe", "gpt_oss", "glm4_moe")):
+        raise InvalidInputError(f"experts={experts!r:.200} does not fit family={architecture.family}")
+    if dense_layers := architecture.dense_layers:
+        _check_dense_layers(dense_layers, architecture.layer_count)
+    for name in ("hidden_size", "intermediate_size") if architecture.family == "gpt_oss" else ():
+        if (size := getattr(architecture, name)) % _MXFP4_GROUP_SIZE:
+            raise InvalidInputError(f"{name}={size} is not a multiple of {_MXFP4_GROUP_SIZE}, as MXFP4 requires")
 
 
 def check_eos_token_ids(token_ids: tuple[int, ...], architecture: Architecture) -> None:
@@ -104,6 +113,14 @@ def check_range(name: str, value: float, minimum: float, maximum: float) -> None
 def _check_pattern(name: str, value: str, pattern: str) -> None:
     if not re.fullmatch(pattern, value):
         raise InvalidInputError(f"{name}={value[:300]!r} does not match {pattern}")
+
+
+def _check_dense_layers(dense_layers: DenseLayers, layer_count: int) -> None:
+    indices = dense_layers.layer_indices
+    check_range("dense_layers.intermediate_size", dense_layers.intermediate_size, 1, 1 << 18)
+    check_range("dense_layers.layer_indices count", len(indices), 1, layer_count)
+    if not all(first < second for first, second in itertools.pairwise((-1, *indices, layer_count))):
+        raise InvalidInputError(f"dense_layers.layer_indices={indices!r:.200} must ascend within [0, {layer_count})")
 
 
 def _check_rope_scaling(scaling: RopeScaling) -> None:

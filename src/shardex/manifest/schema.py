@@ -1,5 +1,6 @@
 """The fields of a manifest."""
 
+from bisect import bisect_left
 from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
@@ -14,6 +15,9 @@ _MAX_FLOOR_FACTOR = 5
 WireDtype = Literal["float32", "int16"]
 KvDtype = Literal["float32", "int16"]
 Quantization = Literal["q8", "q4"]
+FamilyName = Literal[
+    "llama", "mistral", "mixtral", "qwen2", "qwen3", "qwen3_moe", "phi3", "gemma3_text", "gpt_oss", "glm4_moe"
+]
 DEFAULT_KV_DTYPE: KvDtype = "int16"  # Of a newly published model.
 
 
@@ -22,7 +26,7 @@ class Record(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class RopeScaling(Record, frozen=True):
-    kind: Literal["linear", "llama3", "yarn"]
+    kind: Literal["linear", "llama3", "yarn", "untruncated_yarn"]
     factor: float
     original_context_length: int = 0
     low_frequency_factor: float = 1.0
@@ -38,12 +42,21 @@ class SlidingWindow(Record, frozen=True):
     rope_theta: float | None = None  # If set, these layers use it, without `rope_scaling`.
 
 
-class Experts(Record, frozen=True):
-    """A mixture of experts in every layer. Each has the architecture's `intermediate_size`."""
+class DenseLayers(Record, frozen=True):
+    """The layers of a mixture of experts that have one MLP instead."""
+
+    intermediate_size: int
+    layer_indices: tuple[int, ...]  # In ascending order.
+
+
+class Experts(Record, frozen=True, omit_defaults=True):
+    """A mixture of experts. Each has the architecture's `intermediate_size`."""
 
     count: int
     active_count: int
-    is_normalized: bool  # Whether the softmax of the router covers only the active experts.
+    is_normalized: bool  # Whether the weights of the active experts add up to 1.
+    shared_size: int = 0  # The intermediate size of an MLP that every position runs beside its experts.
+    dense_layers: DenseLayers | None = None
 
 
 class Architecture(Record, frozen=True, omit_defaults=True):
@@ -61,7 +74,7 @@ class Architecture(Record, frozen=True, omit_defaults=True):
     rope_theta: float
     rope_scaling: RopeScaling | None = field(default_factory=lambda: None)
     has_tied_embeddings: bool = field(default_factory=bool)
-    family: Literal["llama", "mistral", "mixtral", "qwen2", "qwen3", "qwen3_moe", "phi3", "gemma3_text"] = "llama"
+    family: FamilyName = "llama"
     window: SlidingWindow | None = None
     experts: Experts | None = None
     attention_scale: float | None = None  # Of the scores, in place of `head_size ** -0.5`.
@@ -73,13 +86,38 @@ class Architecture(Record, frozen=True, omit_defaults=True):
         return 2 * len(self.rope_divisors) if self.rope_divisors else self.head_size
 
     @property
-    def layer_parameter_count(self) -> int:
-        """The number of weights in one layer's matrices that a position is multiplied by."""
-        attention_size = 2 * self.head_size * (self.head_count + self.kv_head_count)
-        mlp_size = 3 * self.intermediate_size
-        if self.experts:
-            mlp_size = self.experts.active_count * mlp_size + self.experts.count
-        return self.hidden_size * (attention_size + mlp_size)
+    def dense_layers(self) -> DenseLayers | None:
+        return self.experts.dense_layers if self.experts else None
+
+    @property
+    def max_intermediate_size(self) -> int:
+        """That of the widest MLP or expert."""
+        return max(self.intermediate_size, self.get_mlp_size(is_routed=False), self.get_mlp_size(is_routed=True))
+
+    def count_routed_layers(self, layers: range) -> int:
+        """Return how many of `layers` have experts."""
+        indices = self.dense_layers.layer_indices if self.dense_layers else ()
+        dense_count = bisect_left(indices, layers.stop) - bisect_left(indices, layers.start)
+        return len(layers) - dense_count if self.experts else 0
+
+    def is_routed(self, layer_index: int) -> bool:
+        return self.count_routed_layers(range(layer_index, layer_index + 1)) > 0
+
+    def get_mlp_size(self, is_routed: bool) -> int:
+        """Return the intermediate size of the MLP that every position runs in such a layer, or 0."""
+        if is_routed:
+            return self.experts.shared_size if self.experts else 0
+        return self.dense_layers.intermediate_size if self.dense_layers else self.intermediate_size
+
+    def count_parameters(self, layers: range) -> int:
+        """Return the number of weights in the matrices of `layers` that a position is multiplied by."""
+        routed_count = self.count_routed_layers(layers)
+        row_count = len(layers) * 2 * self.head_size * (self.head_count + self.kv_head_count)
+        row_count += (len(layers) - routed_count) * 3 * self.get_mlp_size(is_routed=False)
+        if experts := self.experts:
+            active_size = experts.active_count * self.intermediate_size + experts.shared_size
+            row_count += routed_count * (3 * active_size + experts.count)
+        return self.hidden_size * row_count
 
     def get_window(self, layer_index: int) -> SlidingWindow | None:
         return self.window if self.window and layer_index in self.window.layer_indices else None
@@ -131,6 +169,10 @@ class BlockEntry(Record, frozen=True):
     start_layer: int
     stop_layer: int
     file: FileEntry
+
+    @property
+    def layers(self) -> range:
+        return range(self.start_layer, self.stop_layer)
 
 
 class DraftModel(Record, frozen=True):

@@ -1,4 +1,9 @@
-"""Which tensors each block holds, and how layers are divided among blocks."""
+"""Which tensors each block holds, and how layers are divided among blocks.
+
+A layer is dense, with one MLP, or routed, with experts and perhaps a shared MLP. MXFP4 experts keep the tensors of
+gpt-oss: `gate_up_proj` and `down_proj` each have `_blocks`, `_scales` and `_bias`, whose first two axes are (expert,
+row). The rows of `gate_up_proj` alternate between the gate and `up`.
+"""
 
 import itertools
 import math
@@ -7,10 +12,12 @@ from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry, Manifest
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
-from shardex.model.kernels.program import KV_SCALE_SIZE_BYTES, PANEL_WIDTH, pad_to_panels, pad_value_size
+from shardex.model.kernels.program import GROUP_SIZE, KV_SCALE_SIZE_BYTES, PANEL_WIDTH, pad_to_panels, pad_value_size
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 OUTPUT_HEAD_NAME = "lm_head.weight"
+MXFP4_SUFFIXES = ("_proj_blocks", "_proj_scales")  # Of the tensors that hold bytes rather than values.
+ROUTER_SUFFIXES = (".gate.weight", ".router.weight")
 # With fewer parameters, every block fits the smallest member, so balancing sizes would only cost time.
 _MIN_SIZE_BALANCED_PARAMETER_COUNT = 1 << 31
 
@@ -19,10 +26,10 @@ Shapes = dict[str, tuple[int, ...]]
 
 def get_tensor_shapes(architecture: Architecture, layers: range) -> Shapes:
     """Return the Hugging Face name and the shape of each tensor of the block that holds `layers`."""
-    layer_shapes = _get_layer_shapes(architecture, list_mlp_names(architecture))
+    layer_shapes = [_get_layer_shapes(architecture, is_routed) for is_routed in (False, True)]
     shapes = _get_input_shapes(architecture, layers)
     for layer_index in layers:
-        for name, shape in layer_shapes.items():
+        for name, shape in layer_shapes[architecture.is_routed(layer_index)].items():
             shapes[f"model.layers.{layer_index}.{name}"] = shape
     return shapes | _get_output_shapes(architecture, layers)
 
@@ -34,10 +41,13 @@ def compute_loaded_size_bytes(architecture: Architecture, block: BlockEntry) -> 
     """
     layers = range(block.start_layer, block.stop_layer)
     outer_shapes = _get_input_shapes(architecture, layers) | _get_output_shapes(architecture, layers)
-    mlp_count = architecture.experts.count if architecture.experts else 1
-    mlp_padding_count = _count_padding(_get_mlp_shapes(architecture, _get_mlp_names(architecture, 0)))
-    layer_padding_count = _count_padding(_get_layer_shapes(architecture, [])) + mlp_count * mlp_padding_count
-    padding_count = _count_padding(outer_shapes) + len(layers) * layer_padding_count
+    routed_count = architecture.count_routed_layers(layers)
+    padding_count = _count_padding(outer_shapes)
+    padding_count += (len(layers) - routed_count) * _count_padding(_get_common_shapes(architecture, False))
+    if experts := architecture.experts:
+        expert_shapes = _get_mlp_shapes(architecture, get_expert_names(architecture, 0), architecture.intermediate_size)
+        padding_count += routed_count * _count_padding(_get_common_shapes(architecture, True))
+        padding_count += routed_count * experts.count * _count_padding(expert_shapes)
     return block.file.size_bytes + VALUE_SIZE_BYTES * padding_count + (2 << 20)  # The last huge page.
 
 
@@ -57,14 +67,30 @@ def _get_output_shapes(architecture: Architecture, layers: range) -> Shapes:
     return {"model.norm.weight": (hidden_size,), head_name: (architecture.vocabulary_size, hidden_size)}
 
 
-def _get_mlp_shapes(architecture: Architecture, names: tuple[str, ...]) -> Shapes:
-    hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
-    *input_names, down_name = names
-    shapes: Shapes = dict.fromkeys(input_names, (2 * intermediate_size // len(input_names), hidden_size))
-    return shapes | {down_name: (hidden_size, intermediate_size)}
+def _get_mlp_shapes(architecture: Architecture, names: tuple[str, ...], intermediate_size: int) -> Shapes:
+    *input_names, down_name = (f"{name}.weight" for name in names)
+    shapes: Shapes = dict.fromkeys(input_names, (2 * intermediate_size // len(input_names), architecture.hidden_size))
+    return shapes | {down_name: (architecture.hidden_size, intermediate_size)}
 
 
-def _get_layer_shapes(architecture: Architecture, mlp_names: list[tuple[str, ...]]) -> Shapes:
+def _get_layer_shapes(architecture: Architecture, is_routed: bool) -> Shapes:
+    shapes, experts = _get_common_shapes(architecture, is_routed), architecture.experts
+    hidden_size, size = architecture.hidden_size, architecture.intermediate_size
+    if not (is_routed and experts):
+        return shapes
+    if FAMILIES[architecture.family].has_mxfp4_experts:
+        for name, row_count, input_size in (("gate_up", 2 * size, hidden_size), ("down", hidden_size, size)):
+            prefix, group_shape = f"mlp.experts.{name}_proj", (experts.count, row_count, input_size // GROUP_SIZE)
+            shapes[f"{prefix}_blocks"] = (*group_shape, GROUP_SIZE // 2)
+            shapes |= {f"{prefix}_scales": group_shape, f"{prefix}_bias": group_shape[:2]}
+    else:
+        for index in range(experts.count):
+            shapes |= _get_mlp_shapes(architecture, get_expert_names(architecture, index), size)
+    return shapes
+
+
+def _get_common_shapes(architecture: Architecture, is_routed: bool) -> Shapes:
+    """Return a layer's tensors other than its experts."""
     hidden_size = architecture.hidden_size
     query_size = architecture.head_count * architecture.head_size
     key_size = architecture.kv_head_count * architecture.head_size
@@ -73,57 +99,76 @@ def _get_layer_shapes(architecture: Architecture, mlp_names: list[tuple[str, ...
     if family.has_fused_projections:
         projection_sizes = {"qkv": query_size + 2 * key_size}
     shapes: Shapes = {
-        "input_layernorm": (hidden_size,),
-        **{f"self_attn.{name}_proj": (size, hidden_size) for name, size in projection_sizes.items()},
-        "self_attn.o_proj": (hidden_size, query_size),
-        "post_attention_layernorm": (hidden_size,),
+        "input_layernorm.weight": (hidden_size,),
+        **{f"self_attn.{name}_proj.weight": (size, hidden_size) for name, size in projection_sizes.items()},
+        "self_attn.o_proj.weight": (hidden_size, query_size),
+        "post_attention_layernorm.weight": (hidden_size,),
     }
     if family.has_head_norms:
-        shapes |= {f"self_attn.{name}_norm": (architecture.head_size,) for name in "qk"}
+        shapes |= {f"self_attn.{name}_norm.weight": (architecture.head_size,) for name in "qk"}
     if family.has_output_norms:
-        shapes |= {f"{name}_feedforward_layernorm": (hidden_size,) for name in ("pre", "post")}
-    if architecture.experts and family.expert_names:
-        shapes[f"{family.expert_names.module}.gate"] = (architecture.experts.count, hidden_size)
-    for names in mlp_names:
-        shapes |= _get_mlp_shapes(architecture, names)
-    biases = {f"self_attn.{name}_proj.bias": (size,) for name, size in projection_sizes.items()}
-    return {f"{name}.weight": shape for name, shape in shapes.items()} | (biases if family.has_qkv_biases else {})
+        shapes |= {f"{name}_feedforward_layernorm.weight": (hidden_size,) for name in ("pre", "post")}
+    if is_routed and (experts := architecture.experts) and (names := family.expert_names):
+        router_name = f"{names.module}.{names.router}"
+        shapes[f"{router_name}.weight"] = (experts.count, hidden_size)
+        if family.has_mxfp4_experts:
+            shapes[f"{router_name}.bias"] = (experts.count,)
+        if family.has_sigmoid_router:
+            shapes[f"{router_name}.e_score_correction_bias"] = (experts.count,)
+    if mlp_size := architecture.get_mlp_size(is_routed):
+        shapes |= _get_mlp_shapes(architecture, get_mlp_names(architecture, is_routed), mlp_size)
+    if family.has_qkv_biases:
+        shapes |= {f"self_attn.{name}_proj.bias": (size,) for name, size in projection_sizes.items()}
+    if family.has_output_biases:
+        shapes["self_attn.o_proj.bias"] = (hidden_size,)
+    if family.has_sinks:
+        shapes["self_attn.sinks"] = (architecture.head_count,)
+    return shapes
 
 
-def list_mlp_names(architecture: Architecture) -> list[tuple[str, ...]]:
-    """Return the gate, up and down matrix of a layer's MLP or of each expert. The first two may be fused."""
-    mlp_count = architecture.experts.count if architecture.experts else 1
-    return [_get_mlp_names(architecture, index) for index in range(mlp_count)]
+def get_mlp_names(architecture: Architecture, is_routed: bool) -> tuple[str, ...]:
+    """Return the gate, up and down matrix of a layer's dense or shared MLP. The first two may be fused."""
+    names = ("gate_up", "down") if FAMILIES[architecture.family].has_fused_projections else ("gate", "up", "down")
+    return tuple(f"mlp.shared_experts.{name}_proj" if is_routed else f"mlp.{name}_proj" for name in names)
 
 
-def _get_mlp_names(architecture: Architecture, expert_index: int) -> tuple[str, ...]:
-    family = FAMILIES[architecture.family]
-    if architecture.experts and (names := family.expert_names):
-        return tuple(f"{names.module}.experts.{expert_index}.{name}" for name in (names.gate, names.up, names.down))
-    if family.has_fused_projections:
-        return ("mlp.gate_up_proj", "mlp.down_proj")
-    return ("mlp.gate_proj", "mlp.up_proj", "mlp.down_proj")
+def get_expert_names(architecture: Architecture, expert_index: int) -> tuple[str, ...]:
+    names = FAMILIES[architecture.family].expert_names
+    assert names
+    return tuple(f"{names.module}.experts.{expert_index}.{name}" for name in (names.gate, names.up, names.down))
 
 
 def partition_layers(architecture: Architecture, block_count: int) -> list[range]:
-    """Divide the layers into `block_count` non-empty blocks so that the largest cost is minimal.
+    """Divide the layers into `block_count` non-empty blocks, by always growing the one that stays the cheapest.
 
     A block's cost is its share of the model's time or, if that is larger, of a large model's size. Time is counted in
     multiplications per generated token, which include the output head, but neither the embedding nor idle experts.
+    Size is counted in 16-bit values.
     """
     layer_count = architecture.layer_count
     if block_count > layer_count:
         raise InvalidInputError(f"block_count={block_count} exceeds layer_count={layer_count}")
     head_size = architecture.vocabulary_size * architecture.hidden_size  # Also the embedding's.
-    layer_size = sum(map(math.prod, _get_layer_shapes(architecture, list_mlp_names(architecture)).values()))
-    layer_time = architecture.layer_parameter_count + 2 * architecture.hidden_size  # With the two norms.
-    total_size, total_time = layer_count * layer_size + 2 * head_size, layer_count * layer_time + head_size
+    dense_size, routed_size = (
+        sum(math.prod(shape) // (1 + name.endswith(MXFP4_SUFFIXES)) for name, shape in shapes.items())
+        for shapes in (_get_layer_shapes(architecture, is_routed) for is_routed in (False, True))
+    )
+
+    def compute_size(layers: range) -> int:
+        routed_count, embedding_size = architecture.count_routed_layers(layers), 0 if layers.start else head_size
+        return embedding_size + routed_count * routed_size + (len(layers) - routed_count) * dense_size
+
+    def compute_time(layers: range) -> int:
+        return architecture.count_parameters(layers) + len(layers) * 2 * architecture.hidden_size  # With the norms.
+
+    total_size, total_time = (compute(range(layer_count)) + head_size for compute in (compute_size, compute_time))
     layer_counts = [1] * block_count
 
     def compute_next_cost(index: int) -> float:
-        count, is_last = layer_counts[index] + 1, index == block_count - 1
-        time_share = (count * layer_time + is_last * head_size) / total_time
-        size_share = (count * layer_size + ((index == 0) + is_last) * head_size) / total_size
+        start, output_size = sum(layer_counts[:index]), head_size if index == block_count - 1 else 0
+        layers = range(start, start + layer_counts[index] + 1)
+        time_share = (compute_time(layers) + output_size) / total_time
+        size_share = (compute_size(layers) + output_size) / total_size
         return max(time_share, size_share) if total_size >= _MIN_SIZE_BALANCED_PARAMETER_COUNT else time_share
 
     for _ in range(layer_count - block_count):

@@ -17,7 +17,7 @@ from shardex.manifest.schema import Manifest, VerifiedManifest
 from shardex.model.checkpoints.checkpoint import INDEX_FILE_NAME
 from shardex.model.checkpoints.safetensors_format import encode_header, read_tensors
 from shardex.model.execution.matrix import iterate_row_slices
-from shardex.model.layout import get_tensor_shapes
+from shardex.model.layout import MXFP4_SUFFIXES, get_tensor_shapes
 from shardex.model.quantization import get_value_shape, widen_values
 from shardex.model.text.tokenizer_config import get_source_path
 from shardex.node.directory import hold_lock
@@ -75,14 +75,15 @@ def _create_staging_directory(output_directory: Path) -> Iterator[Path]:
 
 
 def _dequantize_file(path: Path) -> None:
-    """Replace every tensor by its exact float32 values, because transformers cannot read the quantized formats."""
+    """Replace every tensor but MXFP4's by its exact float32 values, because transformers cannot read Q8_0 or Q4_0."""
     tensors = read_tensors(np.memmap(path, mode="r").data)
     path.unlink()  # The mapping keeps the content.
     with path.open("wb") as file:
-        file.write(encode_header({name: ("F32", get_value_shape(tensor)) for name, tensor in tensors.items()}))
-        for tensor in tensors.values():
+        dtypes = {name: "U8" if name.endswith(MXFP4_SUFFIXES) else "F32" for name in tensors}
+        file.write(encode_header({name: (dtypes[name], get_value_shape(tensor)) for name, tensor in tensors.items()}))
+        for name, tensor in tensors.items():
             for rows in iterate_row_slices(len(tensor), math.prod(get_value_shape(tensor)[1:])):
-                file.write(widen_values(tensor[rows]).data)
+                file.write((tensor[rows] if dtypes[name] == "U8" else widen_values(tensor[rows])).data)
         file.flush()
         os.fsync(file.fileno())
 

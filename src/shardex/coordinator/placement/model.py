@@ -49,7 +49,7 @@ def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
     architecture = manifest.content.architecture
     costs = []
     for block in manifest.content.blocks:
-        parameter_count = architecture.layer_parameter_count * (block.stop_layer - block.start_layer)
+        parameter_count = architecture.count_parameters(block.layers)
         if block.stop_layer == architecture.layer_count:
             parameter_count += round(_HEAD_TIME_SHARE * architecture.vocabulary_size * architecture.hidden_size)
         weight_bytes = compute_loaded_size_bytes(architecture, block)

@@ -12,6 +12,7 @@ from shardex.model.arrays import Array
 from shardex.model.checkpoints import safetensors_format
 from shardex.model.checkpoints.huggingface_config import ModelConfig, describe_missing_files, read_config, read_json
 from shardex.model.checkpoints.packed_file import Extent, Fp8Scales
+from shardex.model.families import FAMILIES
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
 
 WEIGHTS_FILE_NAME = "model.safetensors"
@@ -52,6 +53,9 @@ def open_checkpoint(directory: Path) -> Checkpoint:
                 other_path = tensors[name].extent.path
                 raise InvalidInputError(f"{tensor.extent.path}: tensor {name} is also in {other_path.name}")
             tensors[name] = tensor
+    if FAMILIES[config.architecture.family].has_prediction_layer:
+        prefix = f"model.layers.{config.architecture.layer_count}."
+        tensors = {name: tensor for name, tensor in tensors.items() if not name.startswith(prefix)}
     if config.fp8_block_shape:
         _attach_scales(tensors, config.fp8_block_shape)
     if config.architecture.has_tied_embeddings and EMBEDDING_NAME not in tensors and OUTPUT_HEAD_NAME in tensors:
@@ -74,7 +78,7 @@ def map_tensors(checkpoint: Checkpoint, names: Iterable[str]) -> dict[str, Array
             extent.read_into(content := memoryview(bytearray(extent.size_bytes)), 0)
         else:
             content = files[extent.path].data[extent.offset : extent.offset + extent.size_bytes]
-        arrays[name] = np.frombuffer(content, safetensors_format.VALUE_DTYPES[extent.dtype]).reshape(shape)
+        arrays[name] = safetensors_format.view_tensor(content, name, extent.dtype, shape)
     return arrays
 
 

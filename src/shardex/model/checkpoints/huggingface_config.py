@@ -18,7 +18,7 @@ from shardex.manifest.limits import (
     check_eos_token_ids,
     check_range,
 )
-from shardex.manifest.schema import Architecture, Experts, RopeScaling, SlidingWindow
+from shardex.manifest.schema import Architecture, DenseLayers, Experts, RopeScaling, SlidingWindow
 from shardex.model.families import FAMILIES
 from shardex.model.families.family import Family
 
@@ -35,8 +35,6 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
     "attn_logit_softcapping": [],
     "final_logit_softcapping": [],
     "dual_chunk_attention_config": [],
-    "decoder_sparse_step": [1],
-    "mlp_only_layers": [[]],
     "per_layer_config": [],
 }
 _FAMILY_SETTING_NAMES = {name for family in FAMILIES.values() for name in family.setting_names}
@@ -57,6 +55,7 @@ class _RopeParameters(msgspec.Struct, forbid_unknown_fields=True):
     beta_fast: float | None = None
     beta_slow: float | None = None
     attention_factor: float | None = None
+    truncate: bool = True
     partial_rotary_factor: float | None = None
     short_factor: tuple[float, ...] | None = None
     long_factor: tuple[float, ...] | None = None
@@ -101,6 +100,11 @@ class _Config(msgspec.Struct):
     moe_intermediate_size: int = 0
     num_experts: int | None = None
     num_local_experts: int = 0
+    n_routed_experts: int = 0
+    n_shared_experts: int = 0
+    first_k_dense_replace: int = 0
+    decoder_sparse_step: Annotated[int, msgspec.Meta(ge=1)] = 1
+    mlp_only_layers: frozenset[int] | None = None
     num_experts_per_tok: int = 0
     norm_topk_prob: bool = False
     tie_word_embeddings: bool = False
@@ -136,15 +140,18 @@ def read_config(directory: Path) -> ModelConfig:
         published_settings = {name: value for name, value in settings.items() if name != "quantization_config"}
         ignored_names = _FAMILY_SETTING_NAMES.difference(family.setting_names)
         settings = {name: value for name, value in settings.items() if name not in ignored_names}
+        if settings.get("rope_parameters") is None:  # Unlike with other settings, null selects the default.
+            settings.pop("rope_parameters", None)
+        settings = {**family.defaults, **settings}
         _check_settings(settings, family)
-        config = msgspec.convert({**family.defaults, **settings}, _Config)
+        config = msgspec.convert(settings, _Config)
         architecture = _create_architecture(config, family)
         check_architecture(architecture)
         eos = config.eos_token_id if generation.eos_token_id is None else generation.eos_token_id
         eos_token_ids = (eos,) if isinstance(eos, int) else tuple(eos or ())
         check_eos_token_ids(eos_token_ids, architecture)
         # Last, because its advice holds only if the unquantized model is supported.
-        fp8_block_shape = _parse_quantization(settings.get("quantization_config"))
+        fp8_block_shape = _parse_quantization(settings.get("quantization_config"), family)
     except (msgspec.ValidationError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from None
     return ModelConfig(
@@ -220,11 +227,16 @@ def _find_family(settings: dict[str, Any]) -> Family:
     return family
 
 
-def _parse_quantization(quantization: object) -> tuple[int, int] | None:
-    """Return the block shape of an FP8 checkpoint, and refuse any other quantization."""
-    if quantization is None:
-        return None
+def _parse_quantization(quantization: object, family: Family) -> tuple[int, int] | None:
+    """Return the block shape of an FP8 checkpoint, and refuse any other quantization but the family's own."""
     method = quantization.get("quant_method") if isinstance(quantization, dict) else None
+    if family.has_mxfp4_experts and method != "mxfp4":
+        raise InvalidInputError(
+            f"quantization_config.quant_method={method!r:.50} is not supported for this model_type; "
+            "publish a checkpoint with MXFP4 experts, such as openai/gpt-oss-20b"
+        )
+    if quantization is None or family.has_mxfp4_experts:
+        return None
     if method != "fp8":
         name = str(method or "quantized")[:50].upper()
         raise InvalidInputError(f"the {name} format (quantization_config) is not supported: {_UNQUANTIZED_ADVICE}")
@@ -248,7 +260,7 @@ def _check_settings(settings: dict[str, Any], family: Family) -> None:
         "hidden_activation": [family.activation],
         **({} if family.reads_layer_types else {"layer_types": []}),
     }
-    for name, supported_values in (family_values | _SUPPORTED_VALUES).items():
+    for name, supported_values in {**family_values, **_SUPPORTED_VALUES, **family.supported_values}.items():
         if (value := settings.get(name)) is not None and value not in supported_values:
             expected = " or ".join(map(repr, supported_values)) or "null"
             raise InvalidInputError(f"{name}={value!r:.200} is not supported; expected {expected}")
@@ -268,13 +280,18 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
     window = _create_window(config, family, local_theta, max_length)
     experts, intermediate_size = None, config.intermediate_size
     if family.expert_names:
-        expert_count = config.num_experts or config.num_local_experts
-        experts = Experts(expert_count, config.num_experts_per_tok, config.norm_topk_prob)
         intermediate_size = getattr(config, family.expert_names.size_setting)
+        experts = _create_experts(config, intermediate_size)
     # Without a window, Mistral is Llama, so its manifest has the ID that earlier releases gave it.
     family_name: Any = "llama" if config.model_type == "mistral" and not window else config.model_type
     head_size = config.head_dim or config.hidden_size // max(config.num_attention_heads, 1)
-    context_length = max_length
+    context_length, rope_divisors = max_length, rope.short_factor
+    if family.supports_partial_rope and (factor := rope.partial_rotary_factor) is not None and factor != 1:
+        check_range("partial_rotary_factor", factor, 0, 1)
+        check_range("head_size", head_size, 2, 1024)
+        if (rotary_size := int(head_size * factor)) % 2:
+            raise InvalidInputError(f"partial_rotary_factor={factor} rotates an odd number of {head_size} channels")
+        rope_divisors = (1.0,) * (rotary_size // 2)
     if rope.kind == "longrope":
         # Beyond this length transformers recomputes every position with `long_factor`, which no commitment allows.
         context_length = min(context_length, _get_original_length(rope, config))
@@ -298,7 +315,24 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
         window=window,
         experts=experts,
         attention_scale=config.query_pre_attn_scalar and config.query_pre_attn_scalar**-0.5,
-        rope_divisors=rope.short_factor,
+        rope_divisors=rope_divisors,
+    )
+
+
+def _create_experts(config: _Config, intermediate_size: int) -> Experts:
+    dense_indices = tuple(
+        index
+        for index in range(config.num_hidden_layers)
+        if index < config.first_k_dense_replace
+        or index in (config.mlp_only_layers or ())
+        or (index + 1) % config.decoder_sparse_step
+    )
+    return Experts(
+        config.num_experts or config.num_local_experts or config.n_routed_experts,
+        config.num_experts_per_tok,
+        config.norm_topk_prob,
+        config.n_shared_experts * intermediate_size,
+        DenseLayers(config.intermediate_size, dense_indices) if dense_indices else None,
     )
 
 
@@ -328,9 +362,8 @@ def _parse_rope_parameters(parameters: dict[str, Any], config: _Config, family: 
     kinds = ["default", "linear", "llama3", "yarn", *(["longrope"] if family.supports_longrope else [])]
     if (kind := parameters.get("rope_type", parameters.get("type", "default"))) not in kinds:
         raise InvalidInputError(f"rope_type={kind!r} is not supported; expected one of {', '.join(kinds)}")
-    effective = {name: value for name, value in parameters.items() if (name, value) != ("truncate", True)}
-    effective.setdefault("partial_rotary_factor", config.partial_rotary_factor)
-    for name in ("partial_rotary_factor", "short_factor", "long_factor"):
+    effective = {"partial_rotary_factor": config.partial_rotary_factor} | parameters
+    for name in ["short_factor", "long_factor", *([] if family.supports_partial_rope else ["partial_rotary_factor"])]:
         if kind != "longrope" and effective.get(name) not in (None, 1):
             raise InvalidInputError(f"{name} is supported only with rope_type=longrope")
     try:
@@ -365,7 +398,7 @@ def _create_rope_scaling(rope: _RopeParameters, config: _Config) -> RopeScaling 
     if kind == "llama3":
         return RopeScaling("llama3", rope.factor, length, rope.low_freq_factor, rope.high_freq_factor)
     return RopeScaling(
-        "yarn",
+        "yarn" if rope.truncate else "untruncated_yarn",
         rope.factor,
         length,
         beta_fast=rope.beta_fast or 32.0,

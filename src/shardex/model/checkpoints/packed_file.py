@@ -13,7 +13,7 @@ from shardex.errors import InvalidInputError
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE
 from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, VALUE_DTYPES, are_values_finite
 from shardex.model.kernels.program import GROUP_SIZE
-from shardex.model.quantization import quantize_values
+from shardex.model.quantization import MAX_MXFP4_SCALE, quantize_values
 
 _FP8_VALUES = np.arange(256, dtype=np.uint8).view(ml_dtypes.float8_e4m3fn).astype(VALUE_DTYPE)  # By code.
 
@@ -121,7 +121,12 @@ class PackedFile:
     def check_values(self, buffer: memoryview, offset: int) -> None:
         """Refuse an infinity or a NaN in `buffer`, which was read at `offset`, a multiple of 4."""
         for extent, _, view in self._split_buffer(buffer, offset):
-            if extent.dtype and extent.group_dtype is None and not are_values_finite(view, extent.dtype):
+            is_finite = True
+            if extent.tensor_name.endswith("_proj_scales"):
+                is_finite = bool(np.frombuffer(view, np.uint8).max() <= MAX_MXFP4_SCALE)
+            elif extent.dtype in VALUE_DTYPES and extent.group_dtype is None:
+                is_finite = are_values_finite(view, extent.dtype)
+            if not is_finite:
                 raise InvalidInputError(f"{extent.path}: tensor {extent.tensor_name} holds an infinity or a NaN")
 
     def _split_buffer(self, buffer: memoryview, offset: int) -> Iterator[tuple[Extent, int, memoryview]]:

@@ -12,6 +12,7 @@ import numpy as np
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
+from shardex.model.layout import MXFP4_SUFFIXES
 from shardex.model.quantization import GROUP_DTYPES_BY_SIZE
 
 LENGTH_SIZE_BYTES = 8
@@ -70,7 +71,12 @@ def parse_header(prefix: Buffer, file_size_bytes: int, allows_fp8: bool = False)
 def _check_tensor(name: str, tensor: TensorInfo, offset: int, allows_fp8: bool) -> None:
     is_fp8 = allows_fp8 and tensor.dtype == FP8_DTYPE_NAME
     is_quantized = len(tensor.shape) == 3 and tensor.shape[2] in GROUP_DTYPES_BY_SIZE
-    if tensor.dtype not in VALUE_DTYPES and not is_fp8 and not (tensor.dtype == QUANTIZED_DTYPE_NAME and is_quantized):
+    if name.endswith(MXFP4_SUFFIXES):
+        if tensor.dtype != QUANTIZED_DTYPE_NAME:
+            raise InvalidInputError(f"tensor {name} has unsupported dtype={tensor.dtype}; expected U8")
+    elif (
+        tensor.dtype not in VALUE_DTYPES and not is_fp8 and not (tensor.dtype == QUANTIZED_DTYPE_NAME and is_quantized)
+    ):
         raise InvalidInputError(f"tensor {name} has unsupported dtype={tensor.dtype}; expected F32, F16 or BF16")
     expected = (offset, offset + math.prod(tensor.shape) * ITEM_SIZES_BYTES[tensor.dtype])
     if tensor.data_offsets != expected:
@@ -105,10 +111,15 @@ def read_tensors(buffer: Buffer) -> dict[str, Array]:
     """Return the tensors of a whole file in their stored dtypes, as views of `buffer`."""
     content = memoryview(buffer)
     tensors, data = parse_header(content, len(content)), content[get_data_offset(content) :]
-    return {name: _view_tensor(data[slice(*tensor.data_offsets)], tensor) for name, tensor in tensors.items()}
+    return {
+        name: view_tensor(data[slice(*tensor.data_offsets)], name, tensor.dtype, tensor.shape)
+        for name, tensor in tensors.items()
+    }
 
 
-def _view_tensor(data: memoryview, tensor: TensorInfo) -> Array:
-    if tensor.dtype == QUANTIZED_DTYPE_NAME:
-        return np.frombuffer(data, GROUP_DTYPES_BY_SIZE[tensor.shape[2]]).reshape(tensor.shape[:2])
-    return np.frombuffer(data, VALUE_DTYPES[tensor.dtype]).reshape(tensor.shape)
+def view_tensor(data: memoryview, name: str, dtype: str, shape: tuple[int, ...]) -> Array:
+    if name.endswith(MXFP4_SUFFIXES):
+        return np.frombuffer(data, np.uint8).reshape(shape)
+    if dtype == QUANTIZED_DTYPE_NAME:
+        return np.frombuffer(data, GROUP_DTYPES_BY_SIZE[shape[2]]).reshape(shape[:2])
+    return np.frombuffer(data, VALUE_DTYPES[dtype]).reshape(shape)

@@ -22,18 +22,21 @@ def attend(
     matmul: Matmul,
     window_length: int = 0,
     flips: FlipNoise | None = None,
+    sinks: Array | None = None,
 ) -> None:
     """Write the attention of `queries`, which belong to the last positions of `keys`, to `context`.
 
     The axes are (KV head, query head of the group, position, channel); those of `keys` end in (channel, position).
-    A query attends to `window_length` positions, or to all if that is 0.
+    A query attends to `window_length` positions, or to all if that is 0. `sinks` are one more score per head,
+    whose value is 0.
     """
     query_count, key_count = queries.shape[2], keys.shape[3]
     if query_count > _QUERY_TILE_SIZE:
         for start in range(0, query_count, _QUERY_TILE_SIZE):
             tile = np.s_[:, :, start : start + _QUERY_TILE_SIZE]
             stop = key_count - query_count + start + _QUERY_TILE_SIZE
-            attend(queries[tile], keys[..., :stop], values[:, :, :stop], context[tile], matmul, window_length, flips)
+            operands = queries[tile], keys[..., :stop], values[:, :, :stop], context[tile]
+            attend(*operands, matmul, window_length, flips, sinks)
         return
     positions = slice(max(key_count - query_count + 1 - window_length, 0) if window_length else 0, key_count)
     keys, values, key_count = keys[..., positions], values[:, :, positions], key_count - positions.start
@@ -45,14 +48,18 @@ def attend(
         diagonal_scores += _CAUSAL_MASK[:query_count, :query_count]
     # Subtracting each row's maximum only prevents overflow and underflow, so it is done when they occur.
     ones = _get_ones(key_count.bit_length())[:key_count]
-    weights = np.exp(scores)
-    sums = np.matmul(weights, ones)
+    weights, sink_weights = np.exp(scores), 0 if sinks is None else np.exp(sinks)
+    sums = np.matmul(weights, ones) + sink_weights
     if not _MIN_WEIGHT_SUM <= sums.item(sums.argmin()) <= sums.item(sums.argmax()) <= _MAX_WEIGHT_SUM:
-        scores -= scores.max(-1, keepdims=True)
-        sums = np.matmul(np.exp(scores, weights), ones)
+        maxima = scores.max(-1, keepdims=True)
+        if sinks is not None:
+            maxima = np.maximum(maxima, sinks)
+            sink_weights = np.exp(sinks - maxima)
+        scores -= maxima
+        sums = np.matmul(np.exp(scores, weights), ones) + sink_weights
     if flips:
         flips.perturb_weights(queries, weights, sums, positions)
-        sums = np.matmul(weights, ones)
+        sums = np.matmul(weights, ones) + sink_weights
     np.divide(matmul(weights, values), sums, context)
 
 

@@ -13,7 +13,7 @@ from shardex.model.execution.matrix import Matrix
 from shardex.model.execution.page_pool import PagePool
 from shardex.model.execution.rope import get_rotation_table
 from shardex.model.execution.routing import extend_digests
-from shardex.model.execution.weights import LayerWeights
+from shardex.model.execution.weights import LayerWeights, MlpWeights
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.job_layout import BlockLayout
@@ -24,6 +24,7 @@ from shardex.model.layout import compute_kv_size_bytes
 
 MAX_PASS_ROW_COUNT = 256
 _OVERREAD_COUNT = 8  # The positions of a rotation table that one vector load may span.
+_ACTIVATION_IDS = {"silu": program.SILU, "gelu_pytorch_tanh": program.GELU, "clamped_swiglu": program.CLAMPED_SWIGLU}
 
 # Consecutive rows of a pass that continue one sequence: (cache, row_count, output_row_count).
 # Only the last `output_row_count` rows need an output from the block; the others only extend the cache.
@@ -34,22 +35,24 @@ def create_norm_operation(gains: Array, target: int) -> Operation:
     return Operation(program.NORMALIZE, 0, target, len(gains), weights=gains.ctypes.data)
 
 
+def _get_address(values: Array | None) -> int:
+    return 0 if values is None else values.ctypes.data
+
+
 def create_product_operation(matrix: Matrix, source: int, target: int, target_width: int) -> Operation:
-    factors = 0 if matrix.drift_factors is None else matrix.drift_factors.ctypes.data
+    factors, biases = _get_address(matrix.drift_factors), _get_address(matrix.biases)
     sizes = matrix.input_size, matrix.output_size, VALUE_SIZE_BYTES * target_width
-    return Operation(program.MULTIPLY, source, target, *sizes, matrix.address, matrix.format_id, factors)
+    return Operation(program.MULTIPLY, source, target, *sizes, matrix.address, matrix.format_id, factors, biases=biases)
 
 
-def _create_adjacent_products(
-    matrices: Sequence[Matrix], source: int, target: int, biases: Sequence[Array] = ()
-) -> Iterator[Operation]:
+def _create_adjacent_products(matrices: Sequence[Matrix], source: int, target: int) -> Iterator[Operation]:
     """Yield products of the same rows, whose padded outputs form one row."""
     widths = [pad_to_panels(matrix.output_size) for matrix in matrices]
     for index, matrix in enumerate(matrices):
         operation = create_product_operation(
             matrix, source, target + VALUE_SIZE_BYTES * sum(widths[:index]), sum(widths)
         )
-        yield operation._replace(is_independent=index > 0, biases=biases[index].ctypes.data if biases else 0)
+        yield operation._replace(is_independent=index > 0)
 
 
 class Executor:
@@ -75,16 +78,18 @@ class Executor:
         experts = architecture.experts or Experts(0, 0, False)
         self._active_count = experts.active_count
         state_width, mlp_width = pad_to_panels(architecture.hidden_size), pad_to_panels(architecture.intermediate_size)
+        max_mlp_width = pad_to_panels(max(layer.mlp.gate.output_size if layer.mlp else 0 for layer in layers))
+        self._dense_indices = [index for index, layer in enumerate(layers) if not layer.router]
         # In values per row: the states; the input and the output of a product; the same for the slots of experts;
         # each layer's choices of experts; and the routing table.
         widths = (
             state_width,
-            max(state_width, query_width, mlp_width),
+            max(state_width, query_width, max_mlp_width),
             max(
                 state_width,
                 self._row_size_bytes // VALUE_SIZE_BYTES,
                 query_width + 2 * key_width,
-                2 * mlp_width,
+                2 * max_mlp_width,
                 pad_to_panels(experts.count),
             ),
             experts.active_count * max(state_width, mlp_width),
@@ -111,19 +116,14 @@ class Executor:
             operations.append(
                 Operation(program.APPEND, self._outputs, 0, page_offset=page_offset, has_local_rope=bool(window))
             )
-            window_length = window.length if window else 0
+            attention = Operation(program.ATTEND, self._outputs, self._inputs, weights=_get_address(layer.sinks))
             output_operations = [
                 *([Operation(program.SELECT_OUTPUTS, 0, 0, architecture.hidden_size)] if is_last else []),
-                Operation(
-                    program.ATTEND, self._outputs, self._inputs, page_offset=page_offset, window_length=window_length
-                ),
+                attention._replace(page_offset=page_offset, window_length=window.length if window else 0),
                 *self._create_update_operations(layer.output, layer.output_gains[:1]),
                 create_norm_operation(layer.mlp_gains, self._inputs),
-                *(
-                    self._create_expert_operations(layer, layer.router, index)
-                    if layer.router
-                    else self._create_mlp_operations(layer)
-                ),
+                *(self._create_expert_operations(layer, layer.router, index) if layer.router else ()),
+                *(self._create_mlp_operations(layer.mlp, layer.output_gains[1:]) if layer.mlp else ()),
             ]
             operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
         self.encoded_offset = self._inputs if layout.output_dtype == "int16" else 0
@@ -186,6 +186,7 @@ class Executor:
         for cache, row_count, output_row_count in segments:
             rows = choices[:, start : start + row_count].copy()
             rows[-1, row_count - output_row_count :] = choices[-1, output_start : output_start + output_row_count]
+            rows[self._dense_indices] = np.arange(self._active_count)
             position = cache.token_count - row_count
             extend_digests(cache.routing_digests, input_digests[start : start + row_count], rows, position)
             start, output_start = start + row_count, output_start + output_row_count
@@ -193,9 +194,7 @@ class Executor:
     def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
         """Yield the operations that compute queries, keys and values."""
         yield create_norm_operation(layer.attention_gains, self._inputs)
-        yield from _create_adjacent_products(
-            [layer.query, layer.key, layer.value], self._inputs, self._outputs, layer.qkv_biases
-        )
+        yield from _create_adjacent_products([layer.query, layer.key, layer.value], self._inputs, self._outputs)
         key_offset, _, stride = self._qkv_offsets
         for gains, matrix, offset in zip(layer.head_gains, (layer.query, layer.key), (0, key_offset), strict=False):
             yield create_norm_operation(gains, 0)._replace(
@@ -210,35 +209,41 @@ class Executor:
         norm = create_norm_operation(gains[0], 0)
         return [product, norm._replace(source=self._outputs, source_stride=product.output_stride, residual=0)]
 
-    def _create_activation(self, source: int, target: int) -> Operation:
-        size, is_gelu = self._architecture.intermediate_size, FAMILIES[self._architecture.family].activation != "silu"
-        return Operation(program.ACTIVATE, source, target, pad_to_panels(size), size, is_gelu=is_gelu)
+    def _create_activation(self, source: int, target: int, size: int) -> Operation:
+        activation_id = _ACTIVATION_IDS[FAMILIES[self._architecture.family].activation]
+        return Operation(program.ACTIVATE, source, target, pad_to_panels(size), size, activation_id=activation_id)
 
-    def _create_mlp_operations(self, layer: LayerWeights) -> Iterator[Operation]:
-        ((gate, up, down),) = layer.mlps
-        yield from _create_adjacent_products([gate, up], self._inputs, self._outputs)
-        yield self._create_activation(self._outputs, self._inputs)
-        yield from self._create_update_operations(down, layer.output_gains[1:])
+    def _create_mlp_operations(self, mlp: MlpWeights, output_gains: Sequence[Array]) -> Iterator[Operation]:
+        yield from _create_adjacent_products([mlp.gate, mlp.up], self._inputs, self._outputs)
+        yield self._create_activation(self._outputs, self._inputs, mlp.gate.output_size)
+        yield from self._create_update_operations(mlp.down, output_gains)
 
     def _create_expert_operations(self, layer: LayerWeights, router: Matrix, index: int) -> Iterator[Operation]:
         inputs, outputs, hidden_size = self._slot_inputs, self._slot_outputs, router.input_size
         logits = create_product_operation(router, self._inputs, self._outputs, pad_to_panels(router.output_size))
         choices = self._choices + 8 * index * MAX_PASS_ROW_COUNT * self._active_count
         yield logits
-        yield Operation(program.ROUTE, self._outputs, choices, output_stride=logits.output_stride)
+        yield Operation(
+            program.ROUTE,
+            self._outputs,
+            choices,
+            output_stride=logits.output_stride,
+            biases=_get_address(layer.score_offsets),
+        )
         yield Operation(program.DISPATCH, self._inputs, inputs, hidden_size)
         products = [
             (
                 *_create_adjacent_products([gate, up], inputs, outputs),
                 *_create_adjacent_products([down], inputs, outputs),
             )
-            for gate, up, down in layer.mlps
+            for gate, up, down in layer.experts
         ]
         gate, up, down = map(self._merge_expert_products, zip(*products, strict=True))
-        yield from (gate, up, self._create_activation(outputs, inputs)._replace(slots_per_row=self._active_count), down)
+        activation = self._create_activation(outputs, inputs, gate.output_size)
+        yield from (gate, up, activation._replace(slots_per_row=self._active_count), down)
         yield Operation(program.COMBINE, outputs, 0, hidden_size, output_stride=down.output_stride)
 
     def _merge_expert_products(self, products: Sequence[Operation]) -> Operation:
-        table = np.array([(product.weights, product.format_id, product.factors) for product in products], np.int64)
+        table = np.array([(each.weights, each.format_id, each.factors, each.biases) for each in products], np.int64)
         self._expert_tables.append(table)
         return products[0]._replace(weights=table.ctypes.data, slots_per_row=self._active_count)

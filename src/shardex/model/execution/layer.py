@@ -9,15 +9,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardex.manifest.schema import Architecture
+from shardex.manifest.schema import Architecture, Experts
 from shardex.model.arrays import Array, Matmul
 from shardex.model.execution.attention import attend
 from shardex.model.execution.drift import NoisyMatmul
 from shardex.model.execution.kv_rounding import FlipNoise, round_heads
+from shardex.model.execution.matrix import Matrix
 from shardex.model.execution.rope import get_rotation_table
 from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import LayerWeights, MlpWeights
 from shardex.model.families import FAMILIES
+from shardex.model.kernels.program import MIN_SIGMOID_SUM, SWIGLU_ALPHA, SWIGLU_LIMIT
 
 MAX_TILE_ROW_COUNT = 512  # Bounds the temporary arrays.
 
@@ -28,7 +30,7 @@ class RunObserver:
     def observe_norm(self, rows: Array, gains: Array, positions: slice) -> None:
         """`rows` is the result of a norm, with `positions` on its second last axis."""
 
-    def observe_attention(self, queries: Array, keys: Array, window_length: int) -> None:
+    def observe_attention(self, queries: Array, keys: Array, window_length: int, sinks: Array | None) -> None:
         """The arguments are those of `attend`, and must not be changed."""
 
 
@@ -65,20 +67,38 @@ def apply_layer(run: ReferenceRun, weights: LayerWeights, states: Array, first_p
         add_update(tile, weights.output.multiply_rows(attention.compute_context(normalized, tile), matmul), 0)
     if weights.router and (experts := architecture.experts):
         normalized = run.normalize_rows(states, weights.mlp_gains, slice(None))
-        logits = weights.router.multiply_rows(normalized, matmul)
-        choices = run.router.route_layer(logits, experts)
-        shares = np.exp(logits - logits.max(1, keepdims=True))
-        shares /= (np.take_along_axis(shares, choices, 1) if experts.is_normalized else shares).sum(1, keepdims=True)
+        choices, shares = _route_rows(run, weights.router, weights.score_offsets, experts, normalized)
         update = np.zeros_like(states)
-        for index, mlp in enumerate(weights.mlps):
-            routed_rows = np.flatnonzero((choices == index).any(1))
+        for index in np.unique(choices).tolist():
+            routed_rows, mlp = np.flatnonzero((choices == index).any(1)), weights.experts[index]
             for rows in (routed_rows[tile] for tile in _iterate_tiles(0, len(routed_rows))):
                 update[rows] += shares[rows, index, None] * _compute_mlp(architecture, mlp, normalized[rows], matmul)
+        if weights.mlp:
+            for tile in _iterate_tiles(0, len(states)):
+                update[tile] += _compute_mlp(architecture, weights.mlp, normalized[tile], matmul)
         add_update(slice(None), update, 1)
-    else:
+    elif weights.mlp:
+        if architecture.experts:
+            run.router.skip_layer(len(states), architecture.experts)
         for tile in _iterate_tiles(first_position, len(states)):
             normalized = run.normalize_rows(states[tile], weights.mlp_gains, tile)
-            add_update(tile, _compute_mlp(architecture, weights.mlps[0], normalized, matmul), 1)
+            add_update(tile, _compute_mlp(architecture, weights.mlp, normalized, matmul), 1)
+
+
+def _route_rows(
+    run: ReferenceRun, router: Matrix, score_offsets: Array | None, experts: Experts, rows: Array
+) -> tuple[Array, Array]:
+    """Return each row's experts, and the weight that each expert has if it is among them."""
+    logits = router.multiply_rows(rows, run.matmul)
+    if score_offsets is None:
+        choices, shares = run.router.route_layer(logits, experts), np.exp(logits - logits.max(1, keepdims=True))
+        shares /= (np.take_along_axis(shares, choices, 1) if experts.is_normalized else shares).sum(1, keepdims=True)
+    else:
+        shares = 1 / (1 + np.exp(-logits))
+        choices = run.router.route_layer(shares + score_offsets, experts)
+        if experts.is_normalized:
+            shares /= np.take_along_axis(shares, choices, 1).sum(1, keepdims=True) + MIN_SIGMOID_SUM
+    return choices, shares
 
 
 def _iterate_tiles(start: int, stop: int) -> Iterator[slice]:
@@ -88,8 +108,11 @@ def _iterate_tiles(start: int, stop: int) -> Iterator[slice]:
 def _compute_mlp(architecture: Architecture, weights: MlpWeights, rows: Array, matmul: Matmul) -> Array:
     gate, up = weights.gate.multiply_rows(rows, matmul), weights.up.multiply_rows(rows, matmul)
     exponent = gate
-    if FAMILIES[architecture.family].activation == "gelu_pytorch_tanh":  # 1 + tanh(x) = 2 sigmoid(2 x).
+    if (activation := FAMILIES[architecture.family].activation) == "gelu_pytorch_tanh":  # 1 + tanh(x) = 2 sigmoid(2 x).
         exponent = 2 * math.sqrt(2 / math.pi) * (gate + 0.044715 * gate * gate * gate)
+    elif activation == "clamped_swiglu":
+        gate, up = np.minimum(gate, SWIGLU_LIMIT), up.clip(-SWIGLU_LIMIT, SWIGLU_LIMIT) + 1
+        exponent = SWIGLU_ALPHA * gate
     # An overflow to infinity gives the correct quotient, 0.
     return weights.down.multiply_rows(gate / (1 + np.exp(-exponent)) * up, matmul)
 
@@ -104,6 +127,9 @@ class _Attention:
         window = architecture.get_window(weights.layer_index)
         self._window_length = window.length if window else 0
         self._rotations = get_rotation_table(architecture, states.dtype, window).get_rotations(position_count)
+        self._sinks = (
+            None if weights.sinks is None else weights.sinks.astype(states.dtype).reshape(kv_head_count, -1, 1, 1)
+        )
         self._flips = None
         if run.is_kv_int16 and isinstance(run.matmul, NoisyMatmul):
             self._flips = FlipNoise(run.matmul.drift, kv_head_count, position_count, head_size)
@@ -123,16 +149,17 @@ class _Attention:
         queries = self._rotate_heads(self._project_rows(rows, 0, positions), positions)
         queries *= self._run.architecture.head_size**-0.5
         keys, values = self._keys[:, :, : positions.stop].mT, self._values[:, :, : positions.stop]
-        self._run.observer.observe_attention(queries, keys, self._window_length)
+        self._run.observer.observe_attention(queries, keys, self._window_length, self._sinks)
         context = np.empty((len(rows), self._weights.output.input_size), rows.dtype)
-        attend(queries, keys, values, self._split_heads(context), self._run.matmul, self._window_length, self._flips)
+        operands = queries, keys, values, self._split_heads(context)
+        attend(*operands, self._run.matmul, self._window_length, self._flips, self._sinks)
         return context
 
     def _project_rows(self, rows: Array, index: int, positions: slice) -> Array:
         """Return the heads of the queries, the keys or the values, for an `index` of 0, 1 or 2."""
         weights = self._weights
         product = (weights.query, weights.key, weights.value)[index].multiply_rows(rows, self._run.matmul)
-        heads = self._split_heads(product + weights.qkv_biases[index] if weights.qkv_biases else product)
+        heads = self._split_heads(product)
         if index < len(weights.head_gains):
             return self._run.normalize_rows(heads, weights.head_gains[index], positions)
         return heads

@@ -10,7 +10,7 @@ from shardex.model.execution.drift import NoisyMatmul
 from shardex.model.kernels import program
 from shardex.model.kernels.launch import Program
 from shardex.model.kernels.program import GROUP_SIZE, PANEL_WIDTH, Operation, pad_to_panels
-from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, widen_values
+from shardex.model.quantization import MXFP4_DTYPE, Q4_DTYPE, Q8_DTYPE, widen_values
 
 _FORMAT_IDS: dict[np.dtype[np.generic], int] = {
     VALUE_DTYPE: program.FLOAT32,
@@ -18,6 +18,7 @@ _FORMAT_IDS: dict[np.dtype[np.generic], int] = {
     BFLOAT16_DTYPE: program.BFLOAT16,
     Q8_DTYPE: program.Q8,
     Q4_DTYPE: program.Q4,
+    MXFP4_DTYPE: program.MXFP4,
 }
 MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
 MAX_SERIAL_SLICE_COUNT = 16  # The reference product of a larger matrix uses threads.
@@ -32,7 +33,7 @@ def iterate_row_slices(row_count: int, input_size: int) -> Iterator[slice]:
 
 
 class Matrix:
-    """Weights of shape (output_size, input_size). If `drift_factors` is set, it scales the columns of products."""
+    """Weights of shape (output_size, input_size). `drift_factors` scale a product's columns, before `biases`."""
 
     def __init__(
         self, output_size: int, input_size: int, dtype: np.dtype[np.generic], allocate: Callable[[int], Array]
@@ -41,6 +42,7 @@ class Matrix:
         self._dtype = dtype = dtype if dtype in _FORMAT_IDS else VALUE_DTYPE
         self.output_size, self.input_size, self.format_id = output_size, input_size, _FORMAT_IDS[dtype]
         self.drift_factors: Array | None = None
+        self.biases: Array | None = None
         self.thread_count = 1  # For `multiply_rows`, whose result does not depend on it.
         panel_count = -(-output_size // PANEL_WIDTH)
         storage = allocate(panel_count * input_size * program.CHANNEL_SIZES_BYTES[self.format_id])
@@ -48,8 +50,8 @@ class Matrix:
         # Views by field of `dtype`, indexed by (panel, vector pair, vector, lane, channel or group, ...).
         self._fields: dict[str, Array]
         if dtype.names:
-            codes = np.zeros((), dtype)["codes"]
-            panel_dtype = np.dtype([("scale", "<f2", (2, 2, 16)), ("codes", codes.dtype, (*codes.shape, 2, 2, 16))])
+            group = np.zeros((), dtype)
+            panel_dtype = np.dtype([(name, group[name].dtype, (*group[name].shape, 2, 2, 16)) for name in dtype.names])
             groups = storage.view(panel_dtype).reshape(panel_count, input_size // GROUP_SIZE)
             self._fields = {name: np.moveaxis(groups[name], (-3, -2, -1), (1, 2, 3)) for name in dtype.names}
         elif self.format_id == program.BFLOAT16:
@@ -90,6 +92,8 @@ class Matrix:
             product = self._multiply_slices(inputs, matmul)
         if self.drift_factors is not None:
             product *= self.drift_factors
+        if self.biases is not None:
+            product[:, : self.output_size] += self.biases
         return product[:, : self.output_size]
 
     def _multiply_in_kernels(self, inputs: Array) -> Array:

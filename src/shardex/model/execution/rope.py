@@ -21,7 +21,7 @@ def compute_frequencies(architecture: Architecture) -> Array:
         return frequencies
     if scaling.kind == "llama3":
         unscaled_weights = _compute_llama3_weights(frequencies, scaling)
-    elif scaling.kind == "yarn":
+    elif scaling.kind in ("yarn", "untruncated_yarn"):
         unscaled_weights = _compute_yarn_weights(architecture, scaling)
     else:
         unscaled_weights = np.zeros_like(frequencies)
@@ -40,8 +40,10 @@ def _compute_yarn_weights(architecture: Architecture, scaling: RopeScaling) -> A
         wavelength = scaling.original_context_length / (2 * math.pi * turn_count)
         return architecture.rotary_size * math.log(wavelength) / (2 * math.log(architecture.rope_theta))
 
-    low_index = max(math.floor(find_index(scaling.beta_fast)), 0)
-    high_index = min(math.ceil(find_index(scaling.beta_slow)), architecture.rotary_size - 1)
+    low_index, high_index = find_index(scaling.beta_fast), find_index(scaling.beta_slow)
+    if scaling.kind == "yarn":
+        low_index, high_index = math.floor(low_index), math.ceil(high_index)
+    low_index, high_index = max(low_index, 0), min(high_index, architecture.rotary_size - 1)
     ramp = (np.arange(architecture.rotary_size // 2) - low_index) / (high_index - low_index or 0.001)
     weights: Array = 1 - np.clip(ramp, 0, 1)
     return weights

@@ -4,6 +4,7 @@ Rounding can flip a near tie between two experts, so each output row ends in one
 of every (position, expert) that the layer has run up to that row. A block's last layer runs only for output rows, so
 its digest covers only the row's own, and the next block accumulates it. Each block forwards the earlier digests, for
 the check of a span. `audit/routing.py` recovers the choices from the digests.
+A dense layer counts as running the first experts, by a margin that is no tie.
 
 One digest identifies at most 48 choices, and the last block has no rows for the prompt. So it sends a **trace** before
 its first row: the digests of its own layers, except the last, at every `TRACE_STRIDE`th position.
@@ -54,7 +55,10 @@ def select_largest(logits: Array, count: int) -> Array:
 
 
 class Router:
-    """Selects the experts of one reference run over a whole sequence, and records each layer's logits and choices."""
+    """Selects the experts of one reference run over a whole sequence, and records each layer's logits and choices.
+
+    The logits of a sigmoid router are the scores by which it selects.
+    """
 
     def __init__(self) -> None:
         self.logits: list[Array] = []
@@ -66,6 +70,10 @@ class Router:
         self.logits.append(logits)
         self.choices.append(choices)
         return choices
+
+    def skip_layer(self, position_count: int, experts: Experts) -> None:
+        """Record a dense layer."""
+        self.route_layer(np.broadcast_to(-np.arange(float(experts.count)), (position_count, experts.count)), experts)
 
     def select_experts(self, logits: Array, active_count: int) -> Array:
         return select_largest(logits, active_count)

@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,8 +14,8 @@ from shardex.model.execution.drift import Drift
 from shardex.model.execution.matrix import Matrix, iterate_row_slices
 from shardex.model.families import FAMILIES
 from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
-from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes, list_mlp_names
-from shardex.model.quantization import get_value_shape
+from shardex.model.layout import EMBEDDING_NAME, MXFP4_SUFFIXES, get_expert_names, get_mlp_names, get_tensor_shapes
+from shardex.model.quantization import get_value_shape, join_mxfp4_groups
 from shardex.tasks import apply_in_threads
 
 MAX_LOADING_THREAD_COUNT = 8  # Each has one slice in memory twice.
@@ -36,11 +36,18 @@ class LayerWeights(NamedTuple):
     key: Matrix
     value: Matrix
     output: Matrix
-    mlps: tuple[MlpWeights, ...]  # One per expert, if there is a router.
+    mlp: MlpWeights | None  # Beside a router, the shared one.
+    experts: tuple[MlpWeights, ...]
     router: Matrix | None
-    qkv_biases: tuple[Array, ...]  # These three are empty in a family without them.
-    head_gains: tuple[Array, ...]  # Of queries and of keys.
+    score_offsets: Array | None  # Of a sigmoid router.
+    sinks: Array | None  # By head.
+    head_gains: tuple[Array, ...]  # Of queries and of keys. These two are empty in a family without them.
     output_gains: tuple[Array, ...]  # Of attention and of the MLP.
+
+
+def _copy_vector(values: Array, offset: float = 0.0) -> Array:
+    """Return float32 values. The memory after them is padded, because kernels load whole vectors."""
+    return np.pad(values.astype(VALUE_DTYPE) + offset, (0, PANEL_WIDTH))[:-PANEL_WIDTH]
 
 
 class WeightLoader:
@@ -68,8 +75,10 @@ class WeightLoader:
         self._on_copied = on_copied
         # One arena of huge pages for all matrices. A fused tensor becomes three, each padded by less than a panel.
         matrices = [self._get_tensor(name) for name, shape in self._shapes.items() if len(shape) == 2]
+        stacks = [self._get_tensor(name) for name in self._shapes if name.endswith(MXFP4_SUFFIXES)]
         self._arena = allocate_huge_pages(
             sum(tensor.nbytes + 3 * PANEL_WIDTH * tensor[:1].nbytes for tensor in matrices)
+            + sum(tensor.nbytes + 2 * PANEL_WIDTH * tensor[:, :1].nbytes for tensor in stacks)
         )
 
     def load_embedding(self) -> Array:
@@ -95,14 +104,30 @@ class WeightLoader:
             bounds = itertools.pairwise(itertools.accumulate(row_counts, initial=0))
             return [self._copy_matrix(tensor[start:stop]) for start, stop in bounds]
 
+        def load_mlp(names: Sequence[str], size: int) -> MlpWeights:
+            gate, up = load_matrices(names[:-1], [size] * 2)
+            return MlpWeights(gate, up, self.load_matrix(f"{prefix}.{names[-1]}.weight"))
+
         query, key, value = load_matrices(
             [f"self_attn.{name}_proj" for name in (["qkv"] if family.has_fused_projections else "qkv")],
             [head_size * architecture.head_count, *[head_size * architecture.kv_head_count] * 2],
         )
-        mlps = []
-        for *input_names, down_name in list_mlp_names(architecture):
-            gate, up = load_matrices(input_names, [architecture.intermediate_size] * 2)
-            mlps.append(MlpWeights(gate, up, self.load_matrix(f"{prefix}.{down_name}.weight")))
+        is_routed = architecture.is_routed(layer_index)
+        mlp_size = architecture.get_mlp_size(is_routed)
+        mlp = load_mlp(get_mlp_names(architecture, is_routed), mlp_size) if mlp_size else None
+        experts: tuple[MlpWeights, ...] = ()
+        router = score_offsets = None
+        if is_routed and expert_names:
+            router_name = f"{prefix}.{expert_names.module}.{expert_names.router}"
+            router = self.load_matrix(f"{router_name}.weight")
+            score_offsets = self._load_optional_vector(f"{router_name}.e_score_correction_bias")
+            if family.has_mxfp4_experts:
+                inputs = self._load_mxfp4_stack(f"{prefix}.mlp.experts.gate_up_proj", 2)
+                outputs = self._load_mxfp4_stack(f"{prefix}.mlp.experts.down_proj", 1)
+                experts = tuple(MlpWeights(*pair, *down) for pair, down in zip(inputs, outputs, strict=True))
+            else:
+                names = (get_expert_names(architecture, index) for index in range(router.output_size))
+                experts = tuple(load_mlp(each, architecture.intermediate_size) for each in names)
         head_gains = load_norms("self_attn.q_norm", "self_attn.k_norm") if family.has_head_norms else ()
         if head_gains and architecture.attention_scale:
             head_gains[0][:] *= architecture.attention_scale * head_size**0.5
@@ -112,7 +137,6 @@ class WeightLoader:
                 "pre_feedforward_layernorm",
                 [mlp_norm_name, "post_feedforward_layernorm"],
             )
-        bias_names = [f"{prefix}.self_attn.{name}_proj.bias" for name in "qkv" if family.has_qkv_biases]
         attention_gains, mlp_gains = load_norms("input_layernorm", mlp_norm_name)
         return LayerWeights(
             layer_index,
@@ -122,35 +146,53 @@ class WeightLoader:
             key,
             value,
             output=self.load_matrix(f"{prefix}.self_attn.o_proj.weight"),
-            mlps=tuple(mlps),
-            router=self.load_matrix(f"{prefix}.{expert_names.module}.gate.weight") if expert_names else None,
-            qkv_biases=tuple(self._load_vector(name, 0.0) for name in bias_names),
+            mlp=mlp,
+            experts=experts,
+            router=router,
+            score_offsets=score_offsets,
+            sinks=self._load_optional_vector(f"{prefix}.self_attn.sinks"),
             head_gains=head_gains,
             output_gains=load_norms(*output_norm_names),
         )
 
     def load_gains(self, name: str) -> Array:
-        return self._load_vector(name, self._family.gain_offset)
+        return _copy_vector(self._get_tensor(name), self._family.gain_offset)
 
     def load_matrix(self, name: str) -> Matrix:
-        return self._copy_matrix(self._get_tensor(name))
+        """Load the matrix `name`, with its biases if the architecture has any."""
+        matrix = self._copy_matrix(self._get_tensor(name))
+        matrix.biases = self._load_optional_vector(name.removesuffix("weight") + "bias")
+        return matrix
 
-    def _load_vector(self, name: str, offset: float) -> Array:
-        """Return float32 values. The memory after them is padded, because kernels load whole vectors."""
-        return np.pad(self._get_tensor(name).astype(VALUE_DTYPE) + offset, (0, PANEL_WIDTH))[:-PANEL_WIDTH]
+    def _load_optional_vector(self, name: str) -> Array | None:
+        return _copy_vector(self._get_tensor(name)) if name in self._shapes else None
+
+    def _load_mxfp4_stack(self, name: str, matrix_count: int) -> Iterator[list[Matrix]]:
+        """Yield each expert's `matrix_count` matrices, whose rows alternate."""
+        stacks = (self._get_tensor(f"{name}_{part}") for part in ("blocks", "scales", "bias"))
+        for blocks, scales, biases in zip(*stacks, strict=True):
+            matrices = []
+            for index in range(matrix_count):
+                groups = join_mxfp4_groups(blocks[index::matrix_count], scales[index::matrix_count])
+                matrices.append(self._copy_matrix(groups, is_source=False))
+                matrices[-1].biases = _copy_vector(biases[index::matrix_count])
+            self._on_copied(blocks)
+            self._on_copied(scales)
+            yield matrices
 
     def _allocate_bytes(self, size_bytes: int) -> Array:
         part, self._arena = self._arena[:size_bytes], self._arena[size_bytes:]
         return part
 
-    def _copy_matrix(self, tensor: Array) -> Matrix:
+    def _copy_matrix(self, tensor: Array, is_source: bool = True) -> Matrix:
         output_size, input_size = get_value_shape(tensor)
         matrix = Matrix(output_size, input_size, tensor.dtype, self._allocate_bytes)
         matrix.thread_count = self._thread_count
 
         def copy_rows(rows: slice) -> None:
             matrix.write_rows(rows.start, tensor[rows])
-            self._on_copied(tensor[rows])
+            if is_source:
+                self._on_copied(tensor[rows])
 
         row_slices = list(iterate_row_slices(output_size, input_size))
         thread_count = min(self._thread_count, MAX_LOADING_THREAD_COUNT, len(row_slices) // _MIN_SLICES_PER_THREAD)

@@ -1,6 +1,17 @@
 """The supported model families, by their `model_type` in config.json, which is also their name in a manifest."""
 
-from shardex.model.families import gemma3_text, llama, mistral, mixtral, phi3, qwen2, qwen3, qwen3_moe
+from shardex.model.families import (
+    gemma3_text,
+    glm4_moe,
+    gpt_oss,
+    llama,
+    mistral,
+    mixtral,
+    phi3,
+    qwen2,
+    qwen3,
+    qwen3_moe,
+)
 from shardex.model.families.family import Family
 
 FAMILIES: dict[str, Family] = {
@@ -12,4 +23,6 @@ FAMILIES: dict[str, Family] = {
     "qwen3_moe": qwen3_moe.FAMILY,
     "phi3": phi3.FAMILY,
     "gemma3_text": gemma3_text.FAMILY,
+    "gpt_oss": gpt_oss.FAMILY,
+    "glm4_moe": glm4_moe.FAMILY,
 }

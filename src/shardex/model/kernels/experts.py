@@ -7,7 +7,7 @@ per expert; and (slot, float32 weight) per row and active expert.
 import numpy as np
 
 from shardex.model.kernels import simd
-from shardex.model.kernels.program import DISPATCH, PANEL_WIDTH, ROUTE, Batch, Operation
+from shardex.model.kernels.program import DISPATCH, MIN_SIGMOID_SUM, PANEL_WIDTH, ROUTE, Batch, Operation
 from shardex.model.kernels.rows import finish_product, multiply_panels
 from shardex.model.kernels.simd import load_float, load_integer, load_vector, register_kernel, store_integer
 
@@ -18,37 +18,55 @@ def _get_pair_address(batch: Batch, pair_index: int) -> int:
 
 
 @register_kernel
-def _select_experts(batch: Batch, logits: int, choices: int, first_pair: int) -> None:
-    """Write one row's experts and weights, and destroy its logits. Every index is valid, even for NaN logits."""
-    max_logit, total = 0.0, 0.0
-    for rank in range(batch.active_count):
-        best = 0
-        for expert in range(1, batch.expert_count):
-            if load_float(logits + 4 * expert) > load_float(logits + 4 * best):
-                best = expert
-        if rank == 0:
-            max_logit = load_float(logits + 4 * best)
-        weight = np.exp(load_float(logits + 4 * best) - max_logit)
+def _pop_largest(scores: int, count: int) -> int:
+    """Return the index of the first largest score, and replace it by -inf. The index is valid even for NaNs."""
+    best = 0
+    for index in range(1, count):
+        if load_float(scores + 4 * index) > load_float(scores + 4 * best):
+            best = index
+    simd.store_float(scores + 4 * best, -np.inf)
+    return best
+
+
+@register_kernel
+def _select_experts(batch: Batch, logits: int, offsets: int, choices: int, first_pair: int, scores: int) -> None:
+    """Write one row's experts and weights. `offsets` is 0 for a softmax router, and `scores` is scratch memory."""
+    count, one, max_logit, total = batch.expert_count, simd.broadcast_float(1.0), 0.0, 0.0
+    for offset in range(0, 4 * count, 64):
+        values = load_vector(logits + offset)
+        if offsets:
+            values = one / (one + simd.compute_exp(simd.broadcast_float(0.0) - values))
+            simd.store_vector(logits + offset, values)
+            values = values + load_vector(offsets + offset)
+        simd.store_vector(scores + offset, values)
+    for pair in range(first_pair, first_pair + batch.active_count):
+        best = _pop_largest(scores, count)
+        weight = load_float(logits + 4 * best)
+        if pair == first_pair:
+            max_logit = weight
+        if not offsets:
+            weight = np.exp(weight - max_logit)
         total += weight
-        simd.store_float(logits + 4 * best, -np.inf)
-        simd.store_float(_get_pair_address(batch, first_pair + rank) + 8, weight)
-        store_integer(choices + 8 * (first_pair + rank), best)
-    if not batch.is_normalized:
-        for expert in range(batch.expert_count):
-            total += np.exp(load_float(logits + 4 * expert) - max_logit)
-    for rank in range(batch.active_count):
-        address = _get_pair_address(batch, first_pair + rank) + 8
+        simd.store_float(_get_pair_address(batch, pair) + 8, weight)
+        store_integer(choices + 8 * pair, best)
+    if offsets:
+        total = total + MIN_SIGMOID_SUM if batch.is_normalized else 1.0
+    elif not batch.is_normalized:
+        for expert in range(count):
+            total += np.exp(load_float(scores + 4 * expert) - max_logit)
+    for pair in range(first_pair, first_pair + batch.active_count):
+        address = _get_pair_address(batch, pair) + 8
         simd.store_float(address, load_float(address) / total)
 
 
 @register_kernel
-def _route_rows(batch: Batch, operation: Operation, row_count: int) -> None:
+def _route_rows(batch: Batch, operation: Operation, row_count: int, scratch: int) -> None:
     """Fill the routing table from the logits at `source`, and write each row's experts to `target`."""
     table, choices = batch.workspace + batch.routing_table, batch.workspace + operation.target
     counters, pair_count = table + 8 + 24 * batch.expert_count, row_count * batch.active_count
     for row in range(row_count):
         logits = batch.workspace + operation.source + row * operation.output_stride
-        _select_experts(batch, logits, choices, row * batch.active_count)
+        _select_experts(batch, logits, operation.biases, choices, row * batch.active_count, scratch)
     for expert in range(batch.expert_count):
         store_integer(counters + 8 * expert, 0)
     for pair in range(pair_count):
@@ -83,18 +101,22 @@ def _dispatch_row(batch: Batch, operation: Operation, row: int) -> None:
 
 @register_kernel
 def multiply_groups(batch: Batch, operation: Operation, start: int, stop: int, scratch: int) -> None:
-    """Run the (group, panel) pairs numbered `start` to `stop`. `weights` lists (weights, format, factors) by expert."""
+    """Run the (group, panel) pairs numbered `start` to `stop`.
+
+    `weights` lists (weights, format, factors, biases) by expert.
+    """
     table, panel_count = batch.workspace + batch.routing_table, -(-operation.output_size // PANEL_WIDTH)
     for group in range(start // panel_count, min(-(-stop // panel_count), load_integer(table))):
-        matrix = operation.weights + 24 * load_integer(table + 8 + 24 * group)
+        matrix = operation.weights + 32 * load_integer(table + 8 + 24 * group)
         first_slot, slot_count = load_integer(table + 16 + 24 * group), load_integer(table + 24 + 24 * group)
         source = operation.source + 4 * first_slot * operation.input_size
         target = operation.target + first_slot * operation.output_stride
         matrix_fields = (load_integer(matrix), load_integer(matrix + 8), load_integer(matrix + 16))
-        product = Operation(*((operation.kind, source, target) + operation[3:6] + matrix_fields + operation[9:]))  # noqa: RUF005
+        fields = (operation.kind, source, target) + operation[3:6] + matrix_fields + operation[9:13]  # noqa: RUF005
+        product = Operation(*(fields + (load_integer(matrix + 24),) + operation[14:]))  # noqa: RUF005
         start_panel, stop_panel = max(start - group * panel_count, 0), min(stop - group * panel_count, panel_count)
         multiply_panels(product, batch.workspace, slot_count, start_panel, stop_panel, scratch)
-        if product.factors:
+        if product.factors or product.biases:
             finish_product(product, batch.workspace, slot_count, start_panel, stop_panel)
 
 
@@ -115,11 +137,13 @@ def _combine_row(batch: Batch, operation: Operation, row: int) -> None:
 
 
 @register_kernel
-def run_routing_operation(batch: Batch, operation: Operation, row_count: int, start: int, stop: int) -> None:
+def run_routing_operation(
+    batch: Batch, operation: Operation, row_count: int, start: int, stop: int, scratch: int
+) -> None:
     """Run ROUTE for all rows, or DISPATCH or COMBINE for rows `start` to `stop`."""
     for row in range(start, stop):
         if operation.kind == ROUTE:
-            _route_rows(batch, operation, row_count)
+            _route_rows(batch, operation, row_count, scratch)
         elif operation.kind == DISPATCH:
             _dispatch_row(batch, operation, row)
         else:

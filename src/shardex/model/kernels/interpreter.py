@@ -97,7 +97,8 @@ def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scra
                         query_count = min(TILE_ROW_COUNT, row_count - row if step else stop_head - head)
                         queries = rows + row * batch.qkv_stride + 4 * head * size
                         target = context + 4 * ((row - first_row) * batch.head_count + head) * size
-                        arguments = (queries, target, position + row, query_count, step, scratch)
+                        sinks = operation.weights + 4 * head if operation.weights else 0
+                        arguments = (queries, target, position + row, query_count, step, sinks, scratch)
                         attend_tile(batch, operation, page_table, kv_head, kv_head_count, *arguments)
                     tile_index += 1
         rows += row_count * batch.qkv_stride
@@ -174,7 +175,7 @@ def _run_items(
     elif operation.kind == program.SELECT_OUTPUTS:
         _select_outputs(batch, operation, segments)
     elif program.ROUTE <= operation.kind <= program.COMBINE:
-        experts.run_routing_operation(batch, operation, row_count, start, stop)
+        experts.run_routing_operation(batch, operation, row_count, start, stop, scratch)
     elif operation.kind == program.APPEND:
         _append_heads(batch, operation, segments, start, stop, scratch)
     elif operation.kind == program.ATTEND:

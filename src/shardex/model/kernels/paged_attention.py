@@ -172,11 +172,13 @@ def attend_tile(
     position: int,
     query_count: int,
     position_step: int,
+    sinks: int,
     scratch: int,
 ) -> None:
     """Attend with `query_count` queries, at most 6, for each of `kv_head_count` KV heads.
 
-    They are consecutive positions if `position_step` is 1, or consecutive heads if it is 0.
+    They are consecutive positions if `position_step` is 1, or consecutive heads if it is 0. `sinks` is 0, or the
+    address of the first query's sink.
     """
     size, value_size, window_length = batch.head_size, batch.value_size, operation.window_length
     group_stride = 4 * size * (batch.head_count // batch.kv_head_count)
@@ -186,6 +188,11 @@ def attend_tile(
         store_vector(state, broadcast_float(-np.inf))
         for address in range(state + _TOTALS_OFFSET, state + state_stride, 64):
             store_vector(address, broadcast_float(0.0))
+    for index in range(kv_head_count * query_count if sinks else 0):  # A sink is a first score, without a value.
+        head = index // query_count * (batch.head_count // batch.kv_head_count)
+        sink = simd.load_float(sinks + 4 * (head + (0 if position_step else index % query_count)))
+        store_vector(states + index * state_stride, broadcast_float(sink))
+        simd.store_float(states + index * state_stride + _TOTALS_OFFSET, 1.0)
     scales_size, keys_size, head_stride = _get_head_sizes(batch)
     key_format = value_format = program.INT16 if scales_size else program.FLOAT32
     key_stride = value_stride = program.CHANNEL_SIZES_BYTES[key_format]

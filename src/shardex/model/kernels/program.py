@@ -13,9 +13,14 @@ MAX_PRIVATE_PRODUCT_SIZE_BYTES = 1 << 20  # With several threads, a task's produ
 SLOT_LENGTH = 16  # Keeps the count of finished tasks, and each thread's slot after it, on cache lines of their own.
 
 # Panel formats. INT16 is the codes of a KV cache. A narrow panel has 32 columns, for the values of a small head.
-FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4, INT16, NARROW_INT16 = range(8)
-CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36, 128, 64)  # With the scales.
-GROUP_SIZE = 32  # Channels of a Q8 or Q4 panel whose codes follow one row of float16 scales.
+FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4, INT16, NARROW_INT16, MXFP4 = range(9)
+CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36, 128, 64, 34)  # With the scales.
+GROUP_SIZE = 32  # Channels of a quantized panel whose codes follow one row of scales.
+MXFP4_VALUES = (0.0, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, -0.0, -0.5, -1.0, -1.5, -2.0, -3.0, -4.0, -6.0)  # By code.
+
+SILU, GELU, CLAMPED_SWIGLU = range(3)
+SWIGLU_ALPHA, SWIGLU_LIMIT = 1.702, 7.0
+MIN_SIGMOID_SUM = 1e-20  # Added to the sum that normalizes the weights of a sigmoid router.
 
 NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE, ROUTE, DISPATCH, COMBINE = range(9)
 DECODE, ENCODE, SELECT_TOKEN = range(9, 12)
@@ -28,7 +33,10 @@ KV_SCALE_SIZE_BYTES = 4  # Per position and head, for the key and again for the 
 
 
 class Operation(NamedTuple):
-    """`source`, `target` and `residual` are byte offsets in the workspace; `weights` and `factors` are addresses."""
+    """`source`, `target` and `residual` are byte offsets in the workspace; `weights` and `factors` are addresses.
+
+    The `weights` of attention are its sinks, if not 0.
+    """
 
     kind: int
     source: int
@@ -43,12 +51,12 @@ class Operation(NamedTuple):
     page_offset: int = 0  # Of the layer's keys and values.
     is_output_only: int = False  # Whether it runs on the output rows rather than on all rows.
     is_independent: int = False  # Whether it may start together with the previous operation.
-    biases: int = 0  # If not 0, the address of one addend per column of a product.
+    biases: int = 0  # If not 0, the address of one addend per column of a product or of a router's sigmoids.
     source_stride: int = 0  # In bytes, of a norm whose source rows are padded.
     head_count: int = 0  # If not 0, a norm replaces this many consecutive heads of each source row.
     window_length: int = 0  # If not 0, the positions that a query attends to.
     has_local_rope: int = False
-    is_gelu: int = False
+    activation_id: int = SILU
     slots_per_row: int = 0  # If not 0, a product or an activation runs on the slots of `experts.py`.
 
 

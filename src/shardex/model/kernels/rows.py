@@ -6,8 +6,12 @@ from shardex.model.kernels import simd
 from shardex.model.kernels.program import (
     BFLOAT16,
     CHANNEL_SIZES_BYTES,
+    CLAMPED_SWIGLU,
     FLOAT32,
+    GELU,
     MAX_CHUNK_DEPTH,
+    SWIGLU_ALPHA,
+    SWIGLU_LIMIT,
     TILE_ROW_COUNT,
     Operation,
 )
@@ -58,8 +62,12 @@ def activate_row(operation: Operation, workspace: int, row: int) -> None:
         address = workspace + operation.source + 4 * (2 * row * operation.input_size + column)
         gate, up = load_vector(address), load_vector(address + 4 * operation.input_size)
         exponent = gate
-        if operation.is_gelu:  # (1 + tanh(x)) / 2 is the sigmoid of 2 x.
+        if operation.activation_id == GELU:  # (1 + tanh(x)) / 2 is the sigmoid of 2 x.
             exponent = gate * (broadcast_float(_GELU_FACTOR) + broadcast_float(0.044715 * _GELU_FACTOR) * gate * gate)
+        elif operation.activation_id == CLAMPED_SWIGLU:
+            limit = broadcast_float(SWIGLU_LIMIT)
+            gate, up = simd.compute_min(limit, gate), simd.compute_max(zero - limit, simd.compute_min(limit, up)) + one
+            exponent = gate * broadcast_float(SWIGLU_ALPHA)
         value = gate / (one + simd.compute_exp(zero - exponent)) * up
         store_lanes(workspace + operation.target + 4 * (row * size + column), value, size - column)
 

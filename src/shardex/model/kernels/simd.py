@@ -69,6 +69,10 @@ def emit_max(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value
     return builder.select(builder.fcmp_ordered(">", left, right), left, right)
 
 
+def emit_min(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value:
+    return builder.select(builder.fcmp_ordered("<", left, right), left, right)
+
+
 def emit_prefetch(builder: ir.IRBuilder, address: ir.Value) -> None:
     pointer = builder.inttoptr(address, I8.as_pointer())
     emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, I32(0), I32(2), I32(1))
@@ -76,8 +80,7 @@ def emit_prefetch(builder: ir.IRBuilder, address: ir.Value) -> None:
 
 def emit_exp(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:
     """Return exp(value), with value clamped to [-60, 80] so that no result is subnormal or infinite."""
-    value, limit = emit_max(builder, create_constant(-60.0), value), create_constant(80.0)
-    value = builder.select(builder.fcmp_ordered("<", limit, value), limit, value)
+    value = emit_min(builder, create_constant(80.0), emit_max(builder, create_constant(-60.0), value))
     rounding_bias = create_constant(1.5 * 2**23)
     biased = emit_fma(builder, value, create_constant(1 / math.log(2)), rounding_bias)
     exponent = builder.fsub(biased, rounding_bias)
@@ -224,6 +227,7 @@ store_float = define_intrinsic(void(int64, float32), emit_store)
 broadcast_float = define_intrinsic(vector(float32), emit_broadcast)
 compute_fma = define_intrinsic(vector(vector, vector, vector), emit_fma)
 compute_max = define_intrinsic(vector(vector, vector), emit_max)
+compute_min = define_intrinsic(vector(vector, vector), emit_min)
 compute_exp = define_intrinsic(vector(vector), emit_exp)
 mask_lanes = define_intrinsic(vector(vector, int64, float32), emit_mask)
 mask_range = define_intrinsic(vector(vector, types.UniTuple(int64, 2), float32), emit_range_mask)

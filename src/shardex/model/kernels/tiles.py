@@ -16,6 +16,8 @@ from shardex.model.kernels.program import (
     FLOAT16,
     GROUP_SIZE,
     INT16,
+    MXFP4,
+    MXFP4_VALUES,
     NARROW_FLOAT32,
     NARROW_INT16,
     Q4,
@@ -25,6 +27,7 @@ from shardex.model.kernels.program import (
 from shardex.model.kernels.simd import F32_VECTOR, I32_VECTOR, I64, create_constant, emit_load
 
 _I8_VECTOR = ir.VectorType(simd.I8, simd.LANE_COUNT)
+_QUANTIZED_FORMATS = (Q8, Q4, MXFP4)
 _TRIPLE, _, _FEATURES = cpu_target.target_context.codegen().magic_tuple()
 HAS_AVX512 = "+avx512f" in _FEATURES.split(",")
 _HAS_HALF_CONVERSION = "+f16c" in _FEATURES.split(",") or _TRIPLE.startswith(("aarch64", "arm64"))
@@ -52,12 +55,30 @@ def _emit_offset(builder: ir.IRBuilder, address: ir.Value, index: ir.Value, stri
     return builder.add(address, builder.mul(index, I64(stride) if isinstance(stride, int) else stride))
 
 
-def _emit_nibble_decoding(builder: ir.IRBuilder, words: ir.Value, nibble_index: int) -> ir.Value:
+def _emit_scale_load(builder: ir.IRBuilder, format_id: int, group: ir.Value, index: int) -> ir.Value:
+    """Without AVX-512, the result also undoes the factor that `_emit_nibble_decoding` leaves in the codes."""
+    if format_id == MXFP4:
+        exponents = builder.zext(emit_load(builder, _I8_VECTOR, group, 16 * index), I32_VECTOR)
+        scale = builder.bitcast(builder.shl(exponents, create_constant(23)), F32_VECTOR)
+    else:
+        scale = _emit_weight_load(builder, FLOAT16, group, index)
+    if format_id == Q8 or HAS_AVX512:
+        return scale
+    return builder.fmul(scale, create_constant(2.0**-28 if format_id == Q4 else 0.5))
+
+
+def _emit_nibble_decoding(builder: ir.IRBuilder, format_id: int, words: ir.Value, nibble_index: int) -> ir.Value:
     if HAS_AVX512:  # VPERMPS indexes a table with the low 4 bits of each lane.
-        table = ir.Constant(F32_VECTOR, [code - 8.0 for code in range(16)])
+        table = ir.Constant(F32_VECTOR, [code - 8.0 for code in range(16)] if format_id == Q4 else list(MXFP4_VALUES))
         codes = builder.lshr(words, create_constant(4 * nibble_index))
         return simd.emit_call(builder, "llvm.x86.avx512.permvar.sf.512", F32_VECTOR, table, codes)
-    # One byte shuffle moves a code to the top of its lane. That multiplies it by 2**28, which its scale undoes.
+    if format_id == MXFP4:  # A code's low 3 bits select a hexadecimal digit, which is twice its magnitude.
+        codes = builder.shl(words, create_constant(28 - 4 * nibble_index))
+        shifts = builder.and_(builder.lshr(codes, create_constant(26)), create_constant(28))
+        digits = builder.and_(builder.lshr(create_constant(~0x379B_CDEF), shifts), create_constant(15))  # 0xC8643210.
+        magnitudes = builder.bitcast(builder.sitofp(digits, F32_VECTOR), I32_VECTOR)
+        return builder.bitcast(builder.or_(magnitudes, builder.and_(codes, create_constant(-(1 << 31)))), F32_VECTOR)
+    # One byte shuffle moves a code to the top of its lane. That multiplies it by 2**28.
     halves = builder.shl(builder.xor(words, create_constant(~0x7777_7777)), create_constant(4 - 4 * (nibble_index % 2)))
     byte_type = ir.VectorType(simd.I8, 4 * simd.LANE_COUNT)
     codes = builder.bitcast(builder.and_(halves, create_constant(~0x0F0F_0F0F)), byte_type)
@@ -82,7 +103,7 @@ def _emit_channel_loop(
 
     With `emit_group_end(scales)`, the vectors of a quantized format are its unscaled codes.
     """
-    if format_id not in (Q8, Q4):
+    if format_id not in _QUANTIZED_FORMATS:
         with cgutils.for_range(builder, depth) as loop:
             address = _emit_offset(builder, weights, loop.index, CHANNEL_SIZES_BYTES[format_id])
             emit_prefetch(loop.index)
@@ -91,23 +112,23 @@ def _emit_channel_loop(
     with cgutils.for_range(builder, builder.udiv(depth, I64(GROUP_SIZE))) as group_loop:
         first_channel = builder.mul(group_loop.index, I64(GROUP_SIZE))
         group = _emit_offset(builder, weights, first_channel, CHANNEL_SIZES_BYTES[format_id])
-        scales = [_emit_weight_load(builder, FLOAT16, group, index) for index in indices]
-        if format_id == Q4 and not HAS_AVX512:
-            scales = [builder.fmul(scale, create_constant(2.0**-28)) for scale in scales]
+        scales = [_emit_scale_load(builder, format_id, group, index) for index in indices]
+        first_codes = builder.add(group, I64(64 if format_id == MXFP4 else 128))
 
         def emit_codes(channel: ir.Value, codes: list[ir.Value]) -> None:
             emit_channel(channel, codes if emit_group_end else list(map(builder.fmul, codes, scales)))
 
-        with cgutils.for_range(builder, I64(GROUP_SIZE // (8 if format_id == Q4 else 2))) as loop:
-            address = _emit_offset(builder, builder.add(group, I64(128)), loop.index, 256 if format_id == Q4 else 128)
-            if format_id == Q4:
+        with cgutils.for_range(builder, I64(GROUP_SIZE // (2 if format_id == Q8 else 8))) as loop:
+            address = _emit_offset(builder, first_codes, loop.index, 128 if format_id == Q8 else 256)
+            if format_id != Q8:
                 words = [emit_load(builder, I32_VECTOR, address, 64 * index) for index in indices]
-                for offset in (0, 2, 4, 5, 7):  # Eight channels span 4.5 cache lines.
+                for offset in (0, 2, 4, 5, 7):  # Eight channels span at most 4.5 cache lines.
                     emit_prefetch(_emit_offset(builder, builder.add(first_channel, I64(offset)), loop.index, 8))
                 for nibble_index in range(8):
-                    channel = builder.add(first_channel, I64(nibble_index // 2 + 16 * (nibble_index % 2)))
-                    codes = [_emit_nibble_decoding(builder, word, nibble_index) for word in words]
-                    emit_codes(_emit_offset(builder, channel, loop.index, 4), codes)
+                    offset = nibble_index // 2 + 16 * (nibble_index % 2) if format_id == Q4 else nibble_index
+                    channel = builder.add(first_channel, I64(offset))
+                    codes = [_emit_nibble_decoding(builder, format_id, word, nibble_index) for word in words]
+                    emit_codes(_emit_offset(builder, channel, loop.index, 4 if format_id == Q4 else 8), codes)
             for offset in range(2 if format_id == Q8 else 0):
                 channel = _emit_offset(builder, builder.add(first_channel, I64(offset)), loop.index, 2)
                 emit_prefetch(channel)
@@ -128,7 +149,7 @@ def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: r
     zero = create_constant(0.0)
     totals = [cgutils.alloca_once_value(builder, zero) for _ in addresses]
     # Scaling each group's sum is cheaper than scaling each weight, even if the totals do not stay in registers.
-    is_quantized = format_id in (Q8, Q4)
+    is_quantized = format_id in _QUANTIZED_FORMATS
     sums = [cgutils.alloca_once_value(builder, zero) for _ in addresses] if is_quantized else totals
     # Each sweep prefetches its share, so that memory is never idle.
     line_count = max(CHANNEL_SIZES_BYTES[format_id] // 64 // sweep_count, 1)
@@ -202,7 +223,7 @@ def _emit_widening(builder: ir.IRBuilder, format_value: ir.Value, packed: ir.Val
         for index, vector in enumerate(vectors):
             simd.emit_store(builder, _emit_offset(builder, outputs, channel, 256), vector, 64 * index)
 
-    for format_id in (FLOAT16, BFLOAT16, Q8, Q4):
+    for format_id in (FLOAT16, BFLOAT16, *_QUANTIZED_FORMATS):
         with builder.if_then(builder.icmp_signed("==", format_value, I64(format_id))):
             _emit_channel_loop(builder, format_id, range(4), weights, depth, emit_channel)
 

@@ -69,28 +69,30 @@ class WeightCheater(Cheater):
         entry = loaded.manifest.content.blocks[loaded.block_index]
         prefix = f"model.layers.{(entry.start_layer + entry.stop_layer) // 2}."
         tensors = read_tensors(self.node.cache.read_file(loaded.manifest, entry.file))
-        altered = {name: self.alter_tensor(name, widen_values(tensor), prefix) for name, tensor in tensors.items()}
+        widened = {name: each if each.dtype == np.uint8 else widen_values(each) for name, each in tensors.items()}
+        altered = {name: self.alter_tensor(name, tensor, prefix) for name, tensor in widened.items()}
         return Block(loaded.manifest.content, loaded.block_index, altered)
 
 
 class LayerSkipper(WeightCheater):
     """Skips one layer: with zero output projections, it adds nothing to the hidden state."""
 
-    skipped_names: tuple[str, ...] = ("self_attn.o_proj.weight", "mlp.down_proj.weight")
+    skipped_parts: tuple[str, ...] = (".o_proj", ".down_proj", ".w2")  # Of tensor names.
 
     def get_saved_share(self, job: Job) -> float:
         entry = job.block.manifest.blocks[job.block.block_index]
         return self.saved_share / (entry.stop_layer - entry.start_layer)
 
     def alter_tensor(self, name: str, tensor: Array, layer_prefix: str) -> Array:
-        return np.zeros_like(tensor) if name.removeprefix(layer_prefix) in self.skipped_names else tensor
+        is_skipped = name.startswith(layer_prefix) and any(part in name for part in self.skipped_parts)
+        return np.zeros_like(tensor) if is_skipped else tensor
 
 
 class MlpSkipper(LayerSkipper):
     """Skips the MLP of one layer."""
 
     saved_share = 2 / 3
-    skipped_names = ("mlp.down_proj.weight",)
+    skipped_parts = (".down_proj", ".w2")
 
 
 class ExpertSkipper(MlpSkipper):
