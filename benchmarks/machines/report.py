@@ -97,6 +97,10 @@ def list_request_rows(reports: list[LoadReport]) -> Iterator[Row]:
         "Completed with a failover; of those, late",
         f"{add_field('failover_count'):,}; {add_field('late_failover_count'):,}",
     )
+    yield (
+        "Interrupted; of those, resumed; of those, late",
+        "; ".join(f"{add_field(f'{name}_count'):,}" for name in ("interrupted", "resumed", "late_resumed")),
+    )
     yield "Oldest check", f"{max(report.oldest_check_s or 0 for report in reports):.1f} s"
     error_counts = sum((collections.Counter(report.error_counts) for report in reports), collections.Counter())
     yield "Errors", ", ".join(f"{count:,} x {error}" for error, count in error_counts.most_common(5)) or "none"

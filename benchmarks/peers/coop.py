@@ -61,7 +61,11 @@ class Driver:
         parts: list[tuple[float, bytes]] = []
         output_ids, times_s = [], [time.perf_counter()]
         status = await next(self._pools).post_body(
-            msgspec.json.encode(body), self._api_key, lambda part: parts.append((time.perf_counter(), part))
+            "/v1/completions",
+            msgspec.json.encode(body),
+            self._api_key,
+            lambda _, part: parts.append((time.perf_counter(), part)),
+            {},
         )
         if status != HTTPStatus.OK:
             raise ApiError(status, msgspec.json.decode(b"".join(part for _, part in parts)))
@@ -126,7 +130,7 @@ async def measure_coop(
         )
         async with start_local_cluster(options) as cluster, contextlib.AsyncExitStack() as stack:
             description = cluster.description
-            pools = [ConnectionPool(f"{url}/v1/completions") for url in description.api_urls]
+            pools = [ConnectionPool(url) for url in description.api_urls]
             for pool in pools:
                 stack.callback(pool.close)
             driver = Driver(pools, description.api_key, description.models[0].name)

@@ -37,6 +37,7 @@ def bench_inference(
         int, typer.Option(min=0, max=MAX_ACCOUNT_COUNT, help="Create and use this many accounts, as the operator.")
     ] = 0,
     is_steady: Annotated[bool, typer.Option("--steady", help="Start with open streams, and close the last.")] = False,
+    is_resuming: Annotated[bool, typer.Option("--resume", help="Resume streams whose gateway is lost.")] = False,
     machines: Annotated[int, typer.Option(min=1, help="Machines that divide the schedule among them.")] = 1,
     machine_index: Annotated[int, typer.Option(min=0, help="This one's index among them.")] = 0,
     start_at_s: Annotated[float, typer.Option(min=0, help="The Unix time of the schedule's start.")] = 0.0,
@@ -72,7 +73,9 @@ def bench_inference(
     account_keys = run_async(create_accounts(cluster_path, description, accounts)) if accounts else []
     source = trace or f"{workload or 'short'}, seed {seed}"
     typer.echo(f"Sending {len(arrivals):,} requests ({source}) over {duration_s:g} s", err=True)
-    target = LoadTarget(description.api_urls, description.api_key, models, temperature, verification, account_keys)
+    target = LoadTarget(
+        description.api_urls, description.api_key, models, temperature, verification, account_keys, is_resuming
+    )
     report = run_benchmark(description, target, arrivals, duration_s, clients, check_fraction, is_steady, start_at_s)
     (print_json if is_json else _print_report)(report)
     if report.wrong_honest_chain_count:
@@ -94,6 +97,8 @@ def _print_report(report: LoadReport) -> None:
         f" ({report.strict_on_time_share:.2%} by the strict rule)",
         "Requests": f"{report.completed_count:,} completed and {report.open_count:,} open "
         f"({report.late_count:,} late), {report.refused_count:,} refused, {report.failed_count:,} failed",
+        "Gateways": f"{report.retried_count:,} requests tried another; {report.resumed_count:,} of "
+        f"{report.interrupted_count:,} interrupted ones resumed ({report.late_resumed_count:,} late)",
         "Warm-up": f"{report.warm_up_count:,} streams, of which {report.warm_up_miss_count:,} missed; "
         f"the run received {report.token_share:.0%} of its requests' tokens",
         "Answers": f"{report.checked_count:,} checked; wrong: {report.wrong_cheating_chain_count:,} from chains with "

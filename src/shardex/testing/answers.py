@@ -24,7 +24,7 @@ def can_alter_answers(behavior: str | None) -> bool:
 def find_wrong_answers(
     target: LoadTarget, model_directories: Sequence[Path], results: Sequence[RequestResult], process_count: int
 ) -> list[RequestResult]:
-    """Return those of the completed `results` whose tokens the reference model would not have produced."""
+    """Return those of the completed or open `results` whose tokens the reference model would not have produced."""
     results_by_model = defaultdict(list)
     for result in results:
         results_by_model[result.arrival.model_index].append(result)
@@ -47,12 +47,17 @@ def find_wrong_answers(
         ]
 
 
+def _has_expected_length(result: RequestResult) -> bool:
+    missing_count = result.arrival.output_tokens - len(result.token_ids)
+    return missing_count >= 0 if result.outcome == "open" else missing_count == 0
+
+
 def _check_batch(target: LoadTarget, model_directories: Sequence[Path], batch: list[RequestResult]) -> list[bool]:
     model_index = batch[0].arrival.model_index
     reference = _load_reference(model_directories[model_index])
     vocabulary_size = target.models[model_index].vocabulary_size
     return [
-        len(result.token_ids) == result.arrival.output_tokens
+        _has_expected_length(result)
         and reference.check_tokens(
             create_prompt(result.arrival, vocabulary_size), list(result.token_ids), target.get_sampling(result.arrival)
         )

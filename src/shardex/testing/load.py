@@ -1,10 +1,10 @@
 """The inference benchmark: send a schedule of requests to a co-op, then check the answers."""
 
 import asyncio
+import contextlib
 import math
 import os
 import random
-import secrets
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,16 +12,17 @@ from pathlib import Path
 from blake3 import blake3
 
 from shardex.accounting.operations import grant_credit
+from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.client import open_registry
 from shardex.cluster.description import ClusterDescription
-from shardex.errors import InvalidInputError, NotFoundError
+from shardex.errors import InvalidInputError, NotFoundError, ShardexError
 from shardex.registry.access import add_api_key, find_api_key
 from shardex.testing.answers import find_wrong_answers
-from shardex.testing.load_client import TOKEN_DEADLINE_S, LoadTarget, TargetModel
+from shardex.testing.load_client import TOKEN_DEADLINE_S, LoadTarget, RequestResult, TargetModel
 from shardex.testing.load_monitor import collect_samples
 from shardex.testing.load_processes import run_load
-from shardex.testing.load_report import LoadReport, summarize_run
+from shardex.testing.load_report import SERVED_OUTCOMES, LoadReport, summarize_run
 from shardex.testing.workloads import Arrival, create_warm_up
 
 # A request counts as its tokens and two more messages. More processes would each wake with cold caches.
@@ -30,6 +31,7 @@ ANSWERS_PER_CHECKER = 200
 ACCOUNT_CREDIT = 10**11  # About 12 million `full` requests.
 EXPECTED_TOKEN_INTERVAL_S = 0.65 * TOKEN_DEADLINE_S  # Of a paced stream. It sizes the population of a steady start.
 NETWORK_FACTOR = 1.5  # The same for a stream whose network time dominates.
+RECORD_TIMEOUT_S = 60.0  # The record of a closed stream follows the end of its hold.
 _CONCURRENT_ACCOUNT_COUNT = 16
 
 
@@ -99,15 +101,30 @@ def run_benchmark(
         intervals_s = [
             max(EXPECTED_TOKEN_INTERVAL_S, NETWORK_FACTOR * model.network_s_per_token) for model in target.models
         ]
-        arrivals = [*create_warm_up(arrivals, duration_s, intervals_s, secrets.randbits(64)), *arrivals]
+        arrivals = [*create_warm_up(arrivals, duration_s, intervals_s, arrivals[0].seed % (1 << 64)), *arrivals]
     with collect_samples(description) as samples:
         end_s = duration_s if is_steady else math.inf
         run = run_load(target, arrivals, client_count, description.nodes, end_s, start_at_s)
-    completed = [result for result in run.results if result.outcome == "completed"]
-    checked = random.sample(completed, math.ceil(check_fraction * len(completed)))
+    served = [result for result in run.results if result.outcome in SERVED_OUTCOMES]
+    checked = random.sample(served, math.ceil(check_fraction * len(served)))
     checker_count = min(core_count, 1 + len(checked) // ANSWERS_PER_CHECKER)
     wrong_results = find_wrong_answers(target, directories, checked, checker_count)
+    asyncio.run(_fetch_member_ids(description, [result for result in wrong_results if not result.member_ids]))
     return summarize_run(run, duration_s, len(checked), wrong_results, description.nodes, samples)
+
+
+async def _fetch_member_ids(description: ClusterDescription, results: list[RequestResult]) -> None:
+    """An open stream has not named its members. A wrong answer without a record counts as an honest chain's."""
+    deadline_s = get_monotonic_s() + RECORD_TIMEOUT_S
+    async with ApiClient(description.api_urls, description.admin_key or description.api_key) as client:
+        while results and get_monotonic_s() < deadline_s:
+            for result in list(results):
+                with contextlib.suppress(ShardexError):
+                    record = await client.get_json(f"/v1/requests/{result.request_id}")
+                    result.member_ids = tuple(job["member_id"] for job in record["jobs"])
+                    if not record.get("interim"):
+                        results.remove(result)
+            await asyncio.sleep(bool(results))
 
 
 def _compute_client_count(arrivals: Sequence[Arrival]) -> int:

@@ -1,21 +1,25 @@
 """The open-loop HTTP client: it sends each request at its scheduled time, whatever earlier requests do."""
 
 import asyncio
+import bisect
 import contextlib
 import itertools
 import math
-import random
 import sys
 import time
+from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
 import httptools
 import msgspec
+from blake3 import blake3
 from msgspec import Struct
 
 from shardex.model.job import Sampling
-from shardex.testing.load_connections import ConnectError, ConnectionPool, DisconnectedError
+from shardex.proxy.events import EventJoiner
+from shardex.proxy.gateways import PROBE_PATH, ConnectError, DisconnectedError, Gateway, GatewayPool
+from shardex.testing.load_connections import ConnectionPool
 from shardex.testing.workloads import Arrival, create_request_body
 
 FIRST_TOKEN_DEADLINE_S = 2.0
@@ -46,6 +50,7 @@ class LoadTarget(Struct, frozen=True):
     temperature: float = 0.0
     verification: str = "sampled"
     account_keys: Sequence[str] = ()  # If not empty, requests use these instead of `api_key`, by Zipf's law.
+    is_resuming: bool = False  # Requests ask for holds, and attach again after a lost connection.
 
     def get_sampling(self, arrival: Arrival) -> Sampling:
         return Sampling(temperature=self.temperature, seed=arrival.seed)
@@ -69,6 +74,8 @@ class RequestResult(Struct, gc=False):
     job_credits: tuple[int, ...] = ()
     credit: int = 0
     api_url: str = ""  # The gateway that was tried last.
+    try_count: int = 0  # HTTP requests, and connections that failed.
+    interruption_count: int = 0  # Lost connections after which it tried to resume.
     measured_token_count: int = 0  # The tokens that arrived from time 0 until the end of a steady run.
 
 
@@ -83,7 +90,7 @@ class _Job(Struct, gc=False):
 
 
 class _Provenance(Struct, gc=False):
-    jobs: list[_Job]
+    jobs: list[_Job] | None  # None if the stream has lost both its first scheduler and its first front end.
 
 
 class _Error(Struct, gc=False):
@@ -109,10 +116,12 @@ async def send_arrivals(
     """
     results = [RequestResult(arrival) for arrival in arrivals]
     open_tasks: set[asyncio.Task[None]] = set()
-    pools = {url: ConnectionPool(f"{url}/v1/completions") for url in target.api_urls}
+    pools = {url: ConnectionPool(url) for url in target.api_urls}
     api_keys = target.account_keys or [target.api_key]
     key_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(api_keys) + 1)))
-    async with contextlib.AsyncExitStack() as resources, asyncio.TaskGroup() as task_group:
+    seed_counts = Counter[int]()
+    gateways = GatewayPool(pools, lambda url: pools[url].get_status(PROBE_PATH))
+    async with contextlib.AsyncExitStack() as resources, gateways, asyncio.TaskGroup() as task_group:
         for pool in pools.values():
             resources.callback(pool.close)
         start_s = time.monotonic() + start_delay_s
@@ -123,8 +132,11 @@ async def send_arrivals(
             if len(open_tasks) >= MAX_OPEN_REQUEST_COUNT:
                 result.error = "too many open requests in the client"
                 continue
-            (api_key,) = random.choices(api_keys, cum_weights=key_weights)
-            task = task_group.create_task(_Exchange(target, api_key, result, scheduled_s, end_s).run(pools))
+            seed_counts[seed := result.arrival.seed] += 1  # A trace may repeat a seed.
+            digest = blake3(b"%d %d" % (seed, seed_counts[seed])).digest()  # It selects the account and the gateway.
+            api_key = api_keys[bisect.bisect(key_weights, int.from_bytes(digest[:6]) / 2**48 * key_weights[-1])]
+            exchange = _Exchange(target, pools, api_key, result, scheduled_s, end_s)
+            task = task_group.create_task(exchange.run(gateways, int.from_bytes(digest[6:12])))
             open_tasks.add(task)
             task.add_done_callback(open_tasks.discard)
     return results
@@ -134,18 +146,26 @@ class _Exchange:
     """One streamed request, which fills in its result."""
 
     def __init__(
-        self, target: LoadTarget, api_key: str, result: RequestResult, scheduled_s: float, end_s: float
+        self,
+        target: LoadTarget,
+        pools: dict[str, ConnectionPool],
+        api_key: str,
+        result: RequestResult,
+        scheduled_s: float,
+        end_s: float,
     ) -> None:
         self._target = target
+        self._pools = pools
         self._api_key = api_key
         self._end_s = end_s
         self._model = target.models[result.arrival.model_index]
         self._result = result
         self._scheduled_s = scheduled_s
         self._token_ids: list[int] = []
-        self._remainder = b""  # The body after its last complete event.
+        self._joiner = EventJoiner(target.is_resuming)
+        self._error_body = b""
 
-    async def run(self, pools: dict[str, ConnectionPool]) -> None:
+    async def run(self, gateways: GatewayPool, gateway_seed: int) -> None:
         result = self._result
         result.sent_s = self._get_elapsed_s()
         result.error = "truncated stream"
@@ -153,7 +173,7 @@ class _Exchange:
         close_s = self._end_s - result.arrival.arrival_s + self._model.get_deadline_s(0)
         try:
             async with asyncio.timeout(min(deadline_s + LATE_RESPONSE_TIMEOUT_S, close_s - result.sent_s)):
-                status = await self._post_request(pools)
+                status = await gateways.send_request(self._post_request, self._joiner, gateway_seed)
             if status != 200:
                 self._record_error_response(status)
         except (ConnectError, DisconnectedError, httptools.HttpParserError, TimeoutError, msgspec.DecodeError) as error:
@@ -161,29 +181,30 @@ class _Exchange:
             if isinstance(error, TimeoutError) and self._token_ids and close_s < deadline_s + LATE_RESPONSE_TIMEOUT_S:
                 result.outcome, result.error = "open", ""
                 deadline_s = self._model.get_deadline_s(len(self._token_ids))
-        result.token_ids = tuple(self._token_ids)
+        result.token_ids, result.interruption_count = tuple(self._token_ids), self._joiner.interruption_count
         result.ended_s = self._get_elapsed_s()
         result.is_late |= result.ended_s > deadline_s
 
     def _get_elapsed_s(self) -> float:
         return time.monotonic() - self._scheduled_s
 
-    async def _post_request(self, pools: dict[str, ConnectionPool]) -> int:
-        """Select a random gateway. Like a load balancer, skip one that refuses the connection."""
-        urls = self._target.api_urls
-        body = self._encode_body()
-        first_index = random.randrange(len(urls))
-        last_index = first_index + len(urls) - 1
-        for index in range(first_index, last_index):
-            try:
-                return await self._post_body(pools, urls[index % len(urls)], body)
-            except ConnectError:
-                continue
-        return await self._post_body(pools, urls[last_index % len(urls)], body)
+    async def _post_request(self, gateway: Gateway) -> int:
+        result, joiner, error_parts = self._result, self._joiner, []
 
-    async def _post_body(self, pools: dict[str, ConnectionPool], api_url: str, body: bytes) -> int:
-        self._result.api_url = api_url
-        return await pools[api_url].post_body(body, self._api_key, self._handle_body)
+        def handle_body(status: int, received: bytes) -> None:
+            gateway.silent_tick_count = 0
+            if status == 200:
+                self._handle_events(joiner.add_bytes(received))
+            else:
+                error_parts.append(received)
+
+        result.api_url, result.try_count = gateway.url, result.try_count + 1
+        status = await self._pools[gateway.url].post_body(
+            "/v1/completions", self._encode_body(), self._api_key, handle_body, joiner.get_headers()
+        )
+        self._error_body = b"".join(error_parts)
+        self._handle_events(joiner.end_response())
+        return status
 
     def _encode_body(self) -> bytes:
         arrival, target, model = self._result.arrival, self._target, self._model
@@ -191,12 +212,11 @@ class _Exchange:
         return msgspec.json.encode(body | {"verification": target.verification})
 
     def _record_error_response(self, status: int) -> None:
-        error = _event_decoder.decode(self._remainder).error
-        self._result.outcome = "refused" if status in (429, 503) else "failed"
+        error = _event_decoder.decode(self._error_body).error
+        self._result.outcome = "refused" if status in (429, 503) and not self._token_ids else "failed"
         self._result.error = sys.intern(f"HTTP {status} {error.code if error else ''}")
 
-    def _handle_body(self, received: bytes) -> None:
-        *events, self._remainder = (self._remainder + received).split(b"\n\n")
+    def _handle_events(self, events: list[bytes]) -> None:
         for event in events:
             if event.startswith(b"data: {"):
                 self._handle_event(_event_decoder.decode(event[len(b"data: ") :]))
@@ -218,7 +238,8 @@ class _Exchange:
             result.error = f"stream error {event.error.code}"
         elif event.shardex:
             result.outcome, result.error = "completed", ""
-            result.member_ids = tuple(sys.intern(job.member_id) for job in event.shardex.jobs)
-            result.block_indexes = tuple(job.block_index for job in event.shardex.jobs)
-            result.job_credits = tuple(job.credit for job in event.shardex.jobs)
+            jobs = event.shardex.jobs or []
+            result.member_ids = tuple(sys.intern(job.member_id) for job in jobs)
+            result.block_indexes = tuple(job.block_index for job in jobs)
+            result.job_credits = tuple(job.credit for job in jobs)
             result.credit = sum(result.job_credits)

@@ -7,37 +7,45 @@ does; see journal/load-generator.md.
 import asyncio
 import ssl
 import urllib.parse
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import cast
 
 import httptools
 
-BodyHandler = Callable[[bytes], None]
+from shardex.proxy.gateways import ConnectError, DisconnectedError
 
+CONNECT_TIMEOUT_S = 5.0
 
-class ConnectError(Exception):
-    """No connection was established, so nothing was sent."""
-
-
-class DisconnectedError(Exception):
-    """The connection closed before the response was complete."""
+BodyHandler = Callable[[int, bytes], None]  # It takes the status, and a part of the body.
 
 
 class ConnectionPool:
-    """Posts JSON to one URL, with one request at a time on each connection."""
+    """Sends requests to one server, with one request at a time on each connection."""
 
     def __init__(self, url: str) -> None:
         parts = urllib.parse.urlsplit(url)
         self._tls_context = ssl.create_default_context() if parts.scheme == "https" else None
         self._host = parts.hostname or ""
         self._port = parts.port or (443 if self._tls_context else 80)
-        self._header = f"POST {parts.path} HTTP/1.1\r\nHost: {parts.netloc}\r\nContent-Type: application/json".encode()
+        self._path_prefix, self._host_header = parts.path.rstrip("/"), f"Host: {parts.netloc}"
         self._idle_connections: list[_Connection] = []
 
-    async def post_body(self, body: bytes, api_key: str, handle_body: BodyHandler) -> int:
+    async def post_body(
+        self, path: str, body: bytes, api_key: str, handle_body: BodyHandler, headers: Mapping[str, str]
+    ) -> int:
         """Pass each part of the response's body to `handle_body`, and return the status. Raise what it raises."""
-        fields = f"\r\nAuthorization: Bearer {api_key}\r\nContent-Length: {len(body)}\r\n\r\n".encode()
-        request = self._header + fields + body
+        fields = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+        header = (
+            f"POST {self._path_prefix}{path} HTTP/1.1\r\n{self._host_header}\r\nContent-Type: application/json\r\n"
+            f"Authorization: Bearer {api_key}\r\nContent-Length: {len(body)}\r\n{fields}\r\n"
+        )
+        return await self._send_request(header.encode() + body, handle_body)
+
+    async def get_status(self, path: str) -> int:
+        request = f"GET {self._path_prefix}{path} HTTP/1.1\r\n{self._host_header}\r\n\r\n"
+        return await self._send_request(request.encode(), lambda *_: None)
+
+    async def _send_request(self, request: bytes, handle_body: BodyHandler) -> int:
         connection = self._take_idle_connection() or await self._open_connection()
         try:
             status = await connection.send_request(request, handle_body)
@@ -61,7 +69,8 @@ class ConnectionPool:
     async def _open_connection(self) -> "_Connection":
         loop = asyncio.get_running_loop()
         try:
-            _, connection = await loop.create_connection(_Connection, self._host, self._port, ssl=self._tls_context)
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                _, connection = await loop.create_connection(_Connection, self._host, self._port, ssl=self._tls_context)
         except OSError as error:
             raise ConnectError(f"cannot connect to host={self._host} port={self._port}: {error}") from None
         return connection
@@ -92,10 +101,10 @@ class _Connection(asyncio.Protocol):
             self.transport.abort()
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._fail_request(DisconnectedError())
+        self._fail_request(DisconnectedError("the connection has closed"))
 
     def on_body(self, data: bytes) -> None:
-        self._handle_body(data)
+        self._handle_body(self._parser.get_status_code(), data)
 
     def on_message_complete(self) -> None:
         if not self._parser.should_keep_alive():

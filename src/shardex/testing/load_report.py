@@ -19,7 +19,7 @@ from shardex.testing.load_monitor import (
 )
 from shardex.testing.load_processes import LoadRun
 
-_SERVED_OUTCOMES = ("completed", "open")
+SERVED_OUTCOMES = ("completed", "open")
 _PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
 
 
@@ -49,6 +49,10 @@ class LoadReport(Struct, kw_only=True):
     failed_count: int
     failover_count: int
     late_failover_count: int
+    retried_count: int
+    interrupted_count: int
+    resumed_count: int
+    late_resumed_count: int
     warm_up_count: int
     warm_up_miss_count: int
     token_share: float
@@ -87,9 +91,10 @@ def summarize_run(
 ) -> LoadReport:
     results = run.results
     completed = [result for result in results if result.outcome == "completed"]
-    served = [result for result in results if result.outcome in _SERVED_OUTCOMES]
+    served = [result for result in results if result.outcome in SERVED_OUTCOMES]
     token_count = sum(result.measured_token_count for result in (*results, *run.warm_up_results))
     failed_over = [result for result in completed if result.block_indexes.count(0) > 1]
+    resumed = [result for result in served if result.interruption_count]
     cheater_ids = {node.id for node in nodes if can_alter_answers(node.behavior)}
     wrong_honest = [result for result in wrong_results if cheater_ids.isdisjoint(result.member_ids)]
     wrong_request_ids = {result.request_id for result in wrong_results}
@@ -109,6 +114,10 @@ def summarize_run(
         failed_count=sum(second.failed_count for second in series),
         failover_count=len(failed_over),
         late_failover_count=sum(result.is_late for result in failed_over),
+        retried_count=sum(result.try_count > 1 + result.interruption_count for result in results),
+        interrupted_count=sum(result.interruption_count > 0 for result in results),
+        resumed_count=len(resumed),
+        late_resumed_count=sum(result.is_late for result in resumed),
         warm_up_count=len(run.warm_up_results),
         warm_up_miss_count=sum(not _is_on_time(result, wrong_request_ids) for result in run.warm_up_results),
         token_share=token_count / (sum(result.arrival.output_tokens for result in served) or 1),
@@ -141,7 +150,7 @@ def summarize_run(
 
 
 def _is_on_time(result: RequestResult, wrong_request_ids: set[str]) -> bool:
-    return result.outcome in _SERVED_OUTCOMES and not result.is_late and result.request_id not in wrong_request_ids
+    return result.outcome in SERVED_OUTCOMES and not result.is_late and result.request_id not in wrong_request_ids
 
 
 def _summarize_seconds(

@@ -5,8 +5,10 @@ from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError, ShardexError
+from shardex.gateway.frontend.event_ids import ResponseCursor
 from shardex.gateway.frontend.formats.encoder import ResponseEncoder
 from shardex.gateway.frontend.streaming import EventStream
+from shardex.gateway.frontend.token_stream import StreamFencedError
 
 MAX_RUNNING_CHOICE_COUNT = 16
 ADMISSION_RETRY_INTERVAL_S = 0.5
@@ -21,9 +23,11 @@ class Batch:
     The failure of a later choice is reported in that choice, and not as an HTTP error.
     """
 
-    def __init__(self, encoder: ResponseEncoder, stream: EventStream | None) -> None:
+    def __init__(self, encoder: ResponseEncoder, stream: EventStream | None, cursor: ResponseCursor | None) -> None:
+        """`cursor` is that of a streamed response that the client may resume."""
         self.is_complete = asyncio.Event()  # No choice will generate another token.
         self._encoder = encoder
+        self._cursor = cursor
         self._semaphore = asyncio.Semaphore(MAX_RUNNING_CHOICE_COUNT)
         self._is_admitted = asyncio.Event()
         self._started_indexes: set[int] = set()
@@ -32,10 +36,17 @@ class Batch:
         self._body_parts: list[bytes] = []
         self._add_part: Callable[[bytes], None] = stream.send_event if stream else self._body_parts.append
         self._progressed_at_s = get_monotonic_s()
+        if cursor and cursor.has_events:
+            self._is_admitted.set()
+            self._ended_indexes.update(cursor.ended_choices)
+            encoder.take_opening()
+            for index, usage in cursor.ended_choices.items():
+                encoder.restore_choice(index, usage)
+        self._unsent_count = encoder.choice_count - len(self._ended_indexes)  # The choices without their last part.
 
     async def generate_choices(self, generate_choice: _GenerateChoice) -> bytes:
         """Return the body, unless the choices are streamed. `generate_choice(index)` returns a choice's last bytes."""
-        indexes = range(self._encoder.choice_count)
+        indexes = [index for index in range(self._encoder.choice_count) if index not in self._ended_indexes]
         tasks = [asyncio.create_task(self._run_choice(index, generate_choice)) for index in indexes]
         try:
             await asyncio.gather(*tasks)
@@ -64,7 +75,11 @@ class Batch:
         if index:
             await self._is_admitted.wait()
         await self._semaphore.acquire()
-        self._add_part(await self._retry_choice(index, generate_choice))
+        part = await self._retry_choice(index, generate_choice)
+        self._unsent_count -= 1
+        if self._cursor and self._unsent_count:  # The last part ends the response, and needs no ID.
+            part = self._cursor.add_end_id(part, index, self._encoder.get_usage(index))
+        self._add_part(part)
         self.end_choice(index)
 
     async def _retry_choice(self, index: int, generate_choice: _GenerateChoice) -> bytes:
@@ -72,7 +87,7 @@ class Batch:
             try:
                 return await generate_choice(index)
             except ShardexError as error:
-                if not self._is_admitted.is_set():
+                if isinstance(error, StreamFencedError) or not self._is_admitted.is_set():
                     raise
                 self._generating_indexes.discard(index)
                 if (self._started_indexes | self._generating_indexes) - self._ended_indexes:

@@ -4,6 +4,7 @@ import dataclasses
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.request import Continuation
+from shardex.gateway.streams.messages import HoldKey
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 from shardex.model.selection import SelectedToken, SelectorOptions
@@ -23,6 +24,9 @@ class Choice:
     selector_options: SelectorOptions | None = None
     constraint: Constraint | None = None
     arrived_at_s: float = dataclasses.field(default_factory=get_monotonic_s)  # Its deadlines count from then.
+    hold: HoldKey | None = None  # Set if the client may resume.
+    is_attaching: bool = False  # A scheduler holds the stream, and has not yet sent its sampling and its tokens.
+    has_unknown_jobs: bool = False  # It was continued before this front end attached to it.
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
     continuation: Continuation | None = None  # For the next scheduler, once one was lost.
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.

@@ -21,6 +21,7 @@ from shardex.gateway.frontend.continuation import ContinuedChoice
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import ChatContextLengthError
+from shardex.gateway.frontend.event_ids import ChoiceCursor, ResponseCursor
 from shardex.gateway.frontend.formats.completions_encoder import CompletionsEncoder
 from shardex.gateway.frontend.formats.encoder import ResponseEncoder
 from shardex.gateway.frontend.formats.messages_encoder import MessagesEncoder
@@ -31,6 +32,7 @@ from shardex.gateway.frontend.formats.messages_request import (
 )
 from shardex.gateway.frontend.formats.responses_encoder import ResponsesEncoder
 from shardex.gateway.frontend.formats.responses_request import ResponsesParameters, parse_responses_request
+from shardex.gateway.frontend.holds import HeldRequest, HoldFinder, parse_held_request
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
 from shardex.gateway.frontend.output import OutputBuffer
@@ -81,6 +83,11 @@ class _Input:
     echo_texts: list[str]
     selector_options: SelectorOptions | None
     constraint: Constraint | None
+    held: HeldRequest | None
+
+    @property
+    def cursor(self) -> ResponseCursor | None:
+        return self.held.cursor if self.held and self.parameters.stream else None
 
     def create_choice(self, index: int) -> Choice:
         prompt_index, sample_index = divmod(index, self.parameters.n or 1)
@@ -93,6 +100,8 @@ class _Input:
             self.selector_options,
             self.constraint and self.constraint.copy(),
             get_monotonic_s() if index else self.received_at_s,  # Later choices wait for the first.
+            self.held.create_key(index) if self.held else None,
+            self.held is not None and index in self.held.links,
         )
 
 
@@ -107,15 +116,21 @@ class _Response:
     stream: EventStream | None
     batch: Batch | None
     started: asyncio.Future[None]
+    cursor: ResponseCursor | None
 
     def set_request_id(self, index: int, choice: Choice, request_id: str, has_started: bool) -> None:
         """The first choice names the response."""
+        choice.request_id = choice.continuation.first_request_id if choice.continuation else request_id
         if not (index or self.started.done()):
-            self.request[REQUEST_ID_KEY] = request_id
-            self.encoder.set_request_id(request_id)
-            if has_started:
-                self.started.set_result(None)
-        choice.request_id = request_id
+            self.name_response(choice.request_id, has_started)
+
+    def name_response(self, request_id: str, has_started: bool) -> None:
+        self.request[REQUEST_ID_KEY] = request_id
+        self.encoder.set_request_id(request_id)
+        if self.cursor:
+            self.cursor.set_request_id(request_id, self.encoder.created_at_s)
+        if has_started:
+            self.started.set_result(None)
 
 
 class CompletionRoutes:
@@ -127,7 +142,9 @@ class CompletionRoutes:
         dispatcher: Dispatcher,
         metrics: ApiMetrics,
         trust: TrustState,
+        holds: HoldFinder,
     ) -> None:
+        self._holds = holds
         self._trust = trust
         self._models = models
         self._scheduler = scheduler
@@ -160,19 +177,25 @@ class CompletionRoutes:
         received_at_s = get_monotonic_s()
         body = await read_body(request)
         parameters = parse_parameters(body)
+        held = parse_held_request(request, caller.account_id, body)
         await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)
+        prepare_input = functools.partial(
+            self._prepare_input, parameters, caller.account_id, manifest, received_at_s, held
+        )
         prepared: _Input | None = None
 
         async def serve(link: SchedulerLink) -> web.StreamResponse:
             nonlocal prepared
-            link.require_reachable()
+            link.require_reachable(is_attaching=bool(held and held.links))
             if link.is_local and not prepared:  # An early refusal saves encoding the prompt.
                 self._scheduler.require_capacity(manifest.manifest_id, caller.account_id)
-            prepared = prepared or await self._prepare_input(parameters, caller.account_id, manifest, received_at_s)
+            prepared = prepared or await prepare_input()
             try:
                 return await self._send_response(request, prepared, link)
             except ConvictedOutputError:
+                if held:
+                    held.links.clear()
                 if not parameters.stream:
                     with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
                         return await self._send_response(request, prepared, link)
@@ -180,6 +203,11 @@ class CompletionRoutes:
 
         try:
             with self._models.use_reporter.hold_manifest(manifest.manifest_id):
+                if held and held.is_resumed:
+                    prepared = await prepare_input()
+                    await self._holds.find_links(held, manifest, len(prepared.prompts) * (parameters.n or 1))
+                    if held.links:
+                        return await serve(next(iter(held.links.values())))
                 return await self._dispatcher.dispatch_request(manifest, caller.account_id, parameters, serve)
         except ContextLengthError as error:
             if isinstance(parameters, ChatParameters):
@@ -192,6 +220,7 @@ class CompletionRoutes:
         account_id: str,
         manifest: VerifiedManifest,
         received_at_s: float,
+        held: HeldRequest | None,
     ) -> _Input:
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
         prompts = await self._encode_prompts(parameters, account_id, manifest, tokenizer)
@@ -205,8 +234,10 @@ class CompletionRoutes:
             echo_texts = [
                 each if isinstance(each, str) else tokenizer.decode_tokens(each) for each in parameters.get_prompts()
             ]
+        if held:
+            held.bind_prompts(manifest.manifest_id, prompts)
         return _Input(
-            parameters, account_id, manifest, tokenizer, received_at_s, prompts, echo_texts, options, constraint
+            parameters, account_id, manifest, tokenizer, received_at_s, prompts, echo_texts, options, constraint, held
         )
 
     async def _send_response(self, request: web.Request, prepared: _Input, link: SchedulerLink) -> web.StreamResponse:
@@ -218,9 +249,12 @@ class CompletionRoutes:
             self._trust.require(prepared.manifest)
 
         stream = EventStream(request, require_trust, link.is_paused) if parameters.stream else None
-        batch = Batch(encoder, stream) if encoder.choice_count > 1 else None
+        batch = Batch(encoder, stream, prepared.cursor) if encoder.choice_count > 1 else None
         started = asyncio.get_running_loop().create_future()
-        response = _Response(request, link, encoder, Delivery(request), stream, batch, started)
+        response = _Response(request, link, encoder, Delivery(request), stream, batch, started, prepared.cursor)
+        if (cursor := prepared.cursor) and cursor.request_id and cursor.has_events:
+            encoder.created_at_s = cursor.created_at_s
+            response.name_response(cursor.request_id, True)
         generate_choice = functools.partial(self._generate_choice, prepared, response)
         generation = batch.generate_choices(generate_choice) if batch else generate_choice(0)
         if stream:
@@ -289,14 +323,21 @@ class CompletionRoutes:
 
         is_ready = stream.is_flushed if stream else batch.is_complete if batch else None
         sink = ChoiceSink(create_output, token_stream, is_ready, handle_first_token, handle_end)
+        if response.cursor and token_stream:
+            sink.cursor = ChoiceCursor(response.cursor, index)
+        link = prepared.held.links.get(index, response.link) if prepared.held else response.link
+        if link is not response.link:
+            sink.stop_pausing()  # As for any continuation.
         sizes = [] if index else [(len(token_ids), max_tokens) for token_ids, max_tokens in prepared.prompts]
         try:
             try:
-                record = await response.link.generate(
+                record = await link.generate(
                     choice, sink, sizes, functools.partial(response.set_request_id, index, choice)
                 )
             except StreamInterruptedError as interruption:
-                if not (token_stream and token_stream.has_begun):  # The whole request can still be repeated.
+                is_resumed = response.cursor and response.cursor.has_events
+                # Otherwise the whole request can still be repeated.
+                if choice.is_attaching or not (token_stream and (token_stream.has_begun or is_resumed)):
                     raise interruption.cause from None
                 dispatch = functools.partial(
                     self._dispatcher.dispatch_request, prepared.manifest, prepared.account_id, parameters

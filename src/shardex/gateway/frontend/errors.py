@@ -42,6 +42,10 @@ class ThreadUnsupportedError(errors.InvalidInputError):
     """A request of the Messages API asks the gateway to store its conversation."""
 
 
+class HoldNotFoundError(errors.NotFoundError):
+    """The stream that `Last-Event-ID` names cannot be resumed."""
+
+
 class ErrorKind(NamedTuple):
     status: int
     type: str
@@ -58,6 +62,7 @@ _ERROR_KINDS: dict[type, ErrorKind] = {
     errors.InsufficientCreditError: ErrorKind(402, "insufficient_quota", "insufficient_credit"),
     ForbiddenError: ErrorKind(403, "permission_error", "admin_key_required"),
     errors.NotFoundError: ErrorKind(404, "invalid_request_error", "not_found"),
+    HoldNotFoundError: ErrorKind(404, "invalid_request_error", "hold_not_found"),
     BodyTimeoutError: ErrorKind(408, "invalid_request_error", "body_timeout"),
     errors.RevokedError: ErrorKind(410, "invalid_request_error", "revoked"),
     errors.TooLargeError: ErrorKind(413, "invalid_request_error", "too_large"),

@@ -57,6 +57,7 @@ class SchedulerLink:
         self._trust = trust
         self._scheduler = scheduler
         self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
+        self._lookups: dict[int, asyncio.Future[list[int]]] = {}  # Of holds, by stream ID.
         self._get_tick_s = get_tick_s
         self._channel: Channel | None = None
         self._stream_ids = itertools.count(secrets.randbits(31) << 32)
@@ -69,13 +70,17 @@ class SchedulerLink:
         self._stop_error: UnavailableError | None = None
 
     def is_reachable(self) -> bool:
-        is_connected = self._channel is not None and not self._channel.is_closed
-        return is_connected and self._is_accepting and self._silent_count < SUSPECT_HEARTBEAT_COUNT
+        return self._is_accepting and self.is_answering()
 
-    def require_reachable(self) -> None:
+    def is_answering(self) -> bool:
+        is_connected = self._channel is not None and not self._channel.is_closed
+        return is_connected and self._silent_count < SUSPECT_HEARTBEAT_COUNT
+
+    def require_reachable(self, is_attaching: bool = False) -> None:
+        """A scheduler that accepts no new stream still has its holds."""
         if self._stop_error:
             raise self._stop_error
-        if not self.is_reachable():
+        if not (self.is_answering() if is_attaching else self.is_reachable()):
             raise UnavailableError("the gateway that serves the model does not answer at its listen_port")
 
     def is_paused(self) -> bool:
@@ -85,9 +90,11 @@ class SchedulerLink:
         self, choice: Choice, sink: ChoiceSink, sizes: list[tuple[int, int]], on_request_id: Callable[[str, bool], None]
     ) -> RequestRecord:
         try:
-            self.require_reachable()
+            self.require_reachable(choice.is_attaching)
         except UnavailableError as error:
             raise StreamInterruptedError(error) from None
+        if sink.cursor and self._channel:
+            sink.cursor.set_scheduler(self._channel.peer_id)
         stream_id = next(self._stream_ids)
         self.streams[stream_id] = stream = TokenStream(stream_id, choice, sink, self, self._trust, on_request_id)
         self.opened_count += 1
@@ -108,6 +115,14 @@ class SchedulerLink:
         finally:
             sink.on_written = None
             del self.streams[stream_id]
+
+    def find_holds(self, hold_id: bytes, request_digest: bytes) -> asyncio.Future[list[int]]:
+        """Return the indexes of the held choices. Cancel the future if the scheduler does not answer."""
+        stream_id = next(self._stream_ids)
+        self._lookups[stream_id] = lookup = asyncio.get_running_loop().create_future()
+        lookup.add_done_callback(lambda _: self._lookups.pop(stream_id))
+        self.send(messages.FindHolds(stream_id, hold_id, request_digest))
+        return lookup
 
     def _watch_record(self, stream: TokenStream) -> asyncio.Future[RequestRecord | None] | None:
         """Return the final record of a failed stream's sent tokens, if it has any. Close the stream if necessary."""
@@ -163,11 +178,16 @@ class SchedulerLink:
         elif isinstance(message, messages.HeartbeatReply):
             self._handle_reply(message)
         elif stream := self.streams.get(message.stream_id):
-            if isinstance(message, messages.StreamStarted):
+            if isinstance(message, messages.StreamStarted | messages.StreamAttached):
                 self._renew_lease(stream.opened_at_s)
             stream.handle_message(message)
         elif isinstance(message, messages.StreamResult | messages.StreamRecorded):
             self._confirm_record(message.stream_id, message.record)
+        elif isinstance(message, messages.FenceStream):  # The next front end has the checkpoint.
+            if record := self._awaited_records.pop(message.stream_id, None):
+                record.set_result(None)
+        elif isinstance(message, messages.HoldsFound):
+            self._complete_lookup(message)
 
     def check_liveness(self) -> None:
         """Call this every HEARTBEAT_INTERVAL_S."""
@@ -192,6 +212,10 @@ class SchedulerLink:
         self._stop_error = error
         for stream in list(self.streams.values()):
             stream.fail(UnavailableError(str(error)))
+
+    def _complete_lookup(self, message: messages.HoldsFound) -> None:
+        if (lookup := self._lookups.get(message.stream_id)) and not lookup.done():
+            lookup.set_result(message.choice_indexes)
 
     def _confirm_record(self, stream_id: int, record: RequestRecord | None) -> None:
         if record and (future := self._awaited_records.pop(stream_id, None)):

@@ -28,6 +28,7 @@ from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListe
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.draining import RequestDrain
 from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
+from shardex.gateway.frontend.holds import HoldFinder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.gateway.frontend.metrics import ApiMetrics
@@ -95,7 +96,10 @@ class Api:
         self._models = ModelRoutes(node, scheduler, tokenizers, self._coverage, links)
         self.use_reporter = self._models.use_reporter
         dispatcher = Dispatcher(node, scheduler, self._coverage, links)
-        self._completions = CompletionRoutes(self._models, scheduler, tokenizers, dispatcher, metrics, node.trust)
+        self._holds = holds = HoldFinder(node, self._coverage, links)
+        self._completions = CompletionRoutes(
+            self._models, scheduler, tokenizers, dispatcher, metrics, node.trust, holds
+        )
         self._ledger = LedgerRoutes(node, ledger_reader)
         self.health = HealthMonitor(node, scheduler, self._models.summarize_models)
         self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
@@ -116,6 +120,7 @@ class Api:
             ("POST", RESPONSES_PATH, self._completions.create_response),
             ("POST", MESSAGES_PATH, self._completions.create_message),
             ("POST", MESSAGES_PATH + "/count_tokens", self._completions.count_message_tokens),
+            ("POST", "/v1/holds/{key}/release", self._holds.release_hold),
             ("GET", "/v1/models", self._models.list_models),
             ("GET", "/v1/models/{name:.*[^/]}", self._models.get_model),
             ("GET", "/v1/requests/{id}", ledger.get_request),

@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections.abc import Callable
 
+from shardex.gateway.frontend.event_ids import ChoiceCursor
 from shardex.gateway.frontend.output import OutputBuffer
 from shardex.gateway.frontend.streaming import EventStream
 from shardex.ledger.records import RequestRecord
@@ -31,6 +32,7 @@ class ChoiceSink:
         self.written_count = 0  # Those whose events are written.
         self.sent_count = 0  # Those that are charged: it omits a withheld tool call.
         self.on_written: Callable[[], None] | None = None
+        self.cursor: ChoiceCursor | None = None  # Of a stream that the client may resume.
         self.output = create_output()
         self._create_output = create_output
         self._stream = stream
@@ -90,7 +92,7 @@ class ChoiceSink:
         """Call after `output.end_output`. Like any other streamed output, a withheld call is sent and then charged."""
         if self.is_withholding_output:
             self._events, self._disclosed_count = self.output.take_last_events(), len(self.output.token_ids)
-            self._write_events()
+            self._write_events(is_last=True)
         self._on_end()
 
     def stop_pausing(self) -> None:
@@ -109,11 +111,14 @@ class ChoiceSink:
         if self.sent_count:
             self.output.report_failure(self.sent_count, record)
 
-    def _write_events(self) -> None:
+    def _write_events(self, is_last: bool = False) -> None:
         if self._stream and (events := self._events):
             self._events = b""
             on_sent = functools.partial(self._count_write, len(self.output.token_ids), self._disclosed_count)
-            self._stream.send_event(events, on_sent)
+            if self.cursor and not (events := self.cursor.add_id(events, self._disclosed_count + is_last)):
+                on_sent()
+            else:
+                self._stream.send_event(events, on_sent)
 
     def _count_write(self, written_count: int, sent_count: int) -> None:
         self.written_count, self.sent_count = written_count, sent_count

@@ -31,6 +31,10 @@ class StreamInterruptedError(UnavailableError):
         self.record: asyncio.Future[RequestRecord | None] | None = None  # Of the tokens that this stream sent, if any.
 
 
+class StreamFencedError(UnavailableError):
+    """The client has attached to the stream again, or its hold has just ended."""
+
+
 class Link(Protocol):
     def send(self, message: messages.StreamMessage) -> None: ...
 
@@ -61,35 +65,18 @@ class TokenStream:
         self._tasks: set[asyncio.Task[None]] = set()
         self._ending: asyncio.Task[None] | None = None
         self._ready_at_s = self.opened_at_s
-        self._discard_count = 0
+        self._discard_count = self._inherited_count = 0  # The second counts the tokens that other front ends sent.
         self._request_id, self._process_id = "", b""
         self._attempts: list[AttemptCheckpoint] = []
         self._is_output_ready = self._has_lost_charge = False  # Of a buffered output.
         self._is_validated = self._is_complete = self._is_aborted = self._is_interrupted = False
+        self._is_attached = self._is_fenced = False
 
     async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
         """Return once the record is durable. The caller must then resolve `is_sent` of a buffered sink."""
-        choice, sink = self._choice, self.sink
-        vocabulary_size = choice.manifest.content.architecture.vocabulary_size
+        sink = self.sink
         result: RequestRecord | Exception | None
-        self._link.send(
-            messages.OpenStream(
-                self.stream_id,
-                choice.account_id,
-                choice.manifest.manifest_id,
-                choice.prompt_token_ids,
-                choice.max_tokens,
-                choice.sampling,
-                choice.is_fully_verified,
-                sink.is_buffered,
-                sink.output.may_withhold_tokens,
-                [each for each in sink.output.stop_token_ids if each in range(vocabulary_size)],
-                choice.selector_options,
-                sizes,
-                choice.continuation,
-                get_monotonic_s() - choice.arrived_at_s,
-            )
-        )
+        self._link.send(self._create_opening(sizes))
         try:
             assert self._result
             result = await self._result
@@ -103,8 +90,8 @@ class TokenStream:
             await self._ending
             if sink.is_buffered:
                 self._require_unconvicted_members(record)
-        except BaseException:
-            self._close(False)
+        except BaseException as error:
+            self._close(False, is_held=isinstance(error, asyncio.CancelledError))
             raise
         finally:
             for task in self._tasks:
@@ -113,6 +100,30 @@ class TokenStream:
         if sink.is_buffered:
             sink.is_sent.add_done_callback(lambda is_sent: self._close(is_sent.result()))
         return record
+
+    def _create_opening(self, sizes: list[tuple[int, int]]) -> messages.StreamMessage:
+        choice, sink = self._choice, self.sink
+        if choice.hold and choice.is_attaching:
+            return messages.AttachStream(self.stream_id, choice.hold)
+        vocabulary_size = choice.manifest.content.architecture.vocabulary_size
+        return messages.OpenStream(
+            self.stream_id,
+            choice.account_id,
+            choice.manifest.manifest_id,
+            choice.prompt_token_ids,
+            choice.max_tokens,
+            choice.sampling,
+            choice.is_fully_verified,
+            sink.is_buffered,
+            sink.output.may_withhold_tokens,
+            [each for each in sink.output.stop_token_ids if each in range(vocabulary_size)],
+            choice.selector_options,
+            sizes,
+            choice.continuation,
+            get_monotonic_s() - choice.arrived_at_s,
+            choice.hold,
+            dict(choice.selected_tokens) if choice.hold and choice.continuation else {},
+        )
 
     def fail(self, error: Exception) -> None:
         """End the stream without the scheduler's result."""
@@ -142,7 +153,8 @@ class TokenStream:
         """Call after `run`. Return None unless this stream has sent a token, or may be charged for an unsent output."""
         choice, attempts = self._choice, [attempt for attempt in self._attempts if attempt.token_ids]
         paid_count = choice.continuation.paid_count if choice.continuation else 0
-        if not (self._has_lost_charge or (attempts and self.sink.sent_count > paid_count)):
+        sent_count = max(self.sink.sent_count, self._inherited_count)
+        if self._is_fenced or not (self._has_lost_charge or (attempts and sent_count > paid_count)):
             return None
         return Checkpoint(
             self._request_id,
@@ -152,7 +164,7 @@ class TokenStream:
             choice.prompt_token_ids,
             choice.max_tokens,
             attempts,
-            self.sink.sent_count,
+            sent_count,
             choice.continuation,
         )
 
@@ -187,6 +199,16 @@ class TokenStream:
             case messages.AbortStream() if machine.apply_event(Event.ABORT):
                 self._is_aborted = True
                 sink.abort(message.failure.create_error())
+            case messages.StreamAttached() if self._choice.is_attaching and machine.accepts_event(Event.START):
+                try:
+                    self._replay_stream(message)
+                except Exception as error:  # The caller also handles the messages of other streams.
+                    self.fail(error)
+            case messages.LoggedTokens():
+                self._replay_tokens(message.token_ids, message.edge_digests)
+            case messages.FenceStream():
+                self._is_fenced = True  # The next front end has the checkpoint.
+                self.fail(StreamFencedError("the stream is no longer held for this connection"))
             case _ if not machine.accepts_event(Event.OUTPUT):
                 pass
             case messages.SelectedTokens():
@@ -199,6 +221,32 @@ class TokenStream:
                 self._start_task(self._report_progress(message.is_complete))
         if isinstance(message, messages.QueryMask) and machine.accepts_event(Event.CLOSE):
             self._start_task(self._report_mask(message))  # The first one may precede the start.
+
+    def _replay_stream(self, attached: messages.StreamAttached) -> None:
+        choice = self._choice
+        choice.is_attaching, choice.sampling, choice.continuation = False, attached.sampling, attached.continuation
+        self._is_attached, self._inherited_count = True, attached.sent_count
+        tickets = (each.ticket for each in attached.messages if isinstance(each, messages.AttemptStarted))
+        member_ids = [*self._list_member_ids(), *(member_id for each in tickets for member_id in each.member_ids)]
+        if self.sink.output.may_withhold_tokens and any(map(self._trust.is_convicted, member_ids)):
+            raise UnavailableError("a member was convicted before its tool call was sent")
+        if continuation := attached.continuation:
+            choice.has_unknown_jobs = True
+            choice.selected_tokens.update(attached.earlier_tokens)
+            self._on_request_id(continuation.first_request_id, True)
+            self._trust.require(choice.manifest)
+            for token_id in continuation.token_ids:
+                self.sink.add_tokens([token_id])
+        for message in attached.messages:
+            self.handle_message(message)
+
+    def _replay_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
+        """Add those that the client may have one by one, so that no write holds both old and new events."""
+        cursor, index = self.sink.cursor, 0
+        while cursor and cursor.is_skipping and index < len(token_ids) - 1:
+            self.add_tokens(token_ids[index : index + 1], edge_digests)
+            index += 1
+        self.add_tokens(token_ids[index:], edge_digests)
 
     def _discard_tokens(self, kept_count: int) -> None:
         self._discard_count, self._is_validated = self._discard_count + 1, False
@@ -277,7 +325,8 @@ class TokenStream:
 
     def _require_unconvicted_members(self, record: RequestRecord) -> None:
         """The scheduler has made this test too, but its result may have been late. A replay confirms any member."""
-        if get_monotonic_s() < self._ready_at_s + STALLED_COMMIT_DURATION_S or self._choice.is_fully_verified:
+        is_late = self._is_attached or get_monotonic_s() >= self._ready_at_s + STALLED_COMMIT_DURATION_S
+        if not is_late or self._choice.is_fully_verified:
             return
         if any(job.credit and self._trust.is_convicted(job.signed_receipt.receipt.member_id) for job in record.jobs):
             raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
@@ -296,10 +345,10 @@ class TokenStream:
         if self._result and not self._result.done():
             self._result.set_result(result)
 
-    def _close(self, is_delivered: bool, error: Exception | None = None) -> None:
+    def _close(self, is_delivered: bool, error: Exception | None = None, is_held: bool = False) -> None:
         if not self._machine.apply_event(Event.CLOSE):
             return
         if not is_delivered:
             self.sink.abort(error or UnavailableError("the stream was cancelled"))
         is_delivered &= not self._is_interrupted  # The scheduler may not know yet that it must stop generating.
-        self._link.send_close(messages.CloseStream(self.stream_id, self.sink.sent_count, is_delivered))
+        self._link.send_close(messages.CloseStream(self.stream_id, self.sink.sent_count, is_delivered, is_held))

@@ -7,6 +7,8 @@ import enum
 import typing
 from typing import Protocol
 
+from msgspec import Struct, field
+
 from shardex.chain.ticket import Ticket
 from shardex.gateway.request import Continuation
 from shardex.ledger.records import RequestRecord
@@ -37,6 +39,12 @@ class StreamMessage(Message):
     stream_id: int  # Unique at its front end, also across restarts.
 
 
+class HoldKey(Struct, frozen=True, array_like=True):
+    hold_id: bytes  # It derives from the account and from a key that the client chose.
+    request_digest: bytes
+    choice_index: int
+
+
 class OpenStream(StreamMessage):
     """A validated request. The scheduler itself stops at `stop_token_ids`, which saves computing past them."""
 
@@ -53,6 +61,27 @@ class OpenStream(StreamMessage):
     sizes: list[tuple[int, int]]  # Prompt lengths and `max_tokens` that must fit. The first choice names those of all.
     continuation: Continuation | None = None
     age_s: float = 0.0  # Since the request arrived at the front end.
+    hold: HoldKey | None = None  # Set if the client may resume.
+    earlier_tokens: dict[int, SelectedToken] = field(default_factory=dict)  # Of `continuation`, for the hold.
+
+
+class FindHolds(StreamMessage):
+    """Its `stream_id` serves only to match `HoldsFound`."""
+
+    hold_id: bytes
+    request_digest: bytes
+
+
+class AttachStream(StreamMessage):
+    """It takes the place of `OpenStream`. The answer is `StreamAttached` or `FenceStream`."""
+
+    hold: HoldKey
+
+
+class ReleaseHolds(Message):
+    """The client will not resume."""
+
+    hold_id: bytes
 
 
 class StopStream(StreamMessage):
@@ -86,6 +115,7 @@ class CloseStream(StreamMessage):
 
     sent_count: int
     is_delivered: bool  # The whole output was written. Otherwise the generation is cancelled.
+    is_held: bool = False  # The client's connection was lost, so a generation with a hold continues.
 
 
 class AcknowledgeTokens(Message):
@@ -177,6 +207,34 @@ class StreamRecorded(StreamMessage):
     record: RequestRecord
 
 
+class HoldsFound(StreamMessage):
+    choice_indexes: list[int]
+
+
+class FenceStream(StreamMessage):
+    """Another front end has the stream, or nobody may attach to it. This one must still close it."""
+
+
+class LoggedTokens(StreamMessage):
+    token_ids: list[int]
+    edge_digests: bytes
+
+
+ReplayedMessage = (StreamStarted | AttemptStarted | LoggedTokens | SelectedTokens | WithholdCalls | DiscardTokens) | (
+    QueryProgress | QueryMask | EndOutput | StreamResult
+)
+
+
+class StreamAttached(StreamMessage):
+    """All that the earlier front ends were sent. It is one message, so that a checkpoint covers all that they wrote."""
+
+    sampling: Sampling
+    continuation: Continuation | None
+    earlier_tokens: dict[int, SelectedToken]
+    sent_count: int
+    messages: list[ReplayedMessage]
+
+
 class HeartbeatReply(Message):
     sequence: int
     is_accepting: bool
@@ -184,9 +242,18 @@ class HeartbeatReply(Message):
 
 FrontendMessage = (
     OpenStream | StopStream | StreamProgress | TokenMask | OutputReady | CloseStream | AcknowledgeTokens
-) | FrontendHeartbeat
+) | (FindHolds | AttachStream | ReleaseHolds | FrontendHeartbeat)
 SchedulerMessage = (
     StreamStarted | Tokens | SelectedTokens | WithholdCalls | DiscardTokens | QueryProgress | QueryMask | EndOutput
-) | (AttemptStarted | AbortStream | StreamResult | StreamRecorded | HeartbeatReply)
+) | (
+    AttemptStarted
+    | AbortStream
+    | StreamResult
+    | StreamRecorded
+    | HoldsFound
+    | FenceStream
+    | StreamAttached
+    | HeartbeatReply
+)
 FRONTEND_MESSAGE_TYPES: tuple[type[Message], ...] = typing.get_args(FrontendMessage)
 SCHEDULER_MESSAGE_TYPES: tuple[type[Message], ...] = typing.get_args(SchedulerMessage)

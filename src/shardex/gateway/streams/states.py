@@ -6,6 +6,9 @@ result precedes the close. Either end may give up at any time, so each table als
 
 An event that a state does not list is late or repeated, and is ignored. So a stream is closed once, and no token is
 written after its close.
+
+A stream whose client may resume has a **hold** at its scheduler, with a third life cycle. Several front ends may attach
+to it in turn, each with its own life cycle. The scheduler's end gets one close, which the hold derives from theirs.
 """
 
 import enum
@@ -22,6 +25,10 @@ class Event(enum.IntEnum):
     ABORT = enum.auto()
     RESULT = enum.auto()
     CLOSE = enum.auto()  # At the scheduler, also the timeout of a lost front end.
+    ATTACH = enum.auto()
+    DETACH = enum.auto()  # The front end, or its client's connection, is lost.
+    DELIVER = enum.auto()  # A front end has written the whole output.
+    RELEASE = enum.auto()  # A timeout, an eviction, a cancellation or a failure.
 
 
 class FrontendState(enum.IntEnum):
@@ -41,7 +48,14 @@ class SchedulerState(enum.IntEnum):
     DONE = enum.auto()
 
 
-_F, _S = FrontendState, SchedulerState
+class HoldState(enum.IntEnum):
+    ATTACHED = enum.auto()
+    HELD = enum.auto()  # The generation continues without a front end.
+    DELIVERED = enum.auto()  # The output is paid, and is kept because its end may not have reached the client.
+    RELEASED = enum.auto()
+
+
+_F, _S, _H = FrontendState, SchedulerState, HoldState
 FRONTEND_TRANSITIONS: Mapping[FrontendState, Mapping[Event, FrontendState]] = {
     _F.OPENING: {Event.START: _F.RECEIVING, Event.RESULT: _F.RECORDED, Event.CLOSE: _F.CLOSED},
     _F.RECEIVING: {
@@ -69,6 +83,17 @@ SCHEDULER_TRANSITIONS: Mapping[SchedulerState, Mapping[Event, SchedulerState]] =
     _S.CLOSED: {Event.RESULT: _S.DONE},
     _S.RECORDED: {Event.CLOSE: _S.DONE},
     _S.DONE: {},
+}
+HOLD_TRANSITIONS: Mapping[HoldState, Mapping[Event, HoldState]] = {
+    _H.ATTACHED: {
+        Event.ATTACH: _H.ATTACHED,
+        Event.DETACH: _H.HELD,
+        Event.DELIVER: _H.DELIVERED,
+        Event.RELEASE: _H.RELEASED,
+    },
+    _H.HELD: {Event.ATTACH: _H.ATTACHED, Event.DELIVER: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
+    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
+    _H.RELEASED: {},
 }
 
 

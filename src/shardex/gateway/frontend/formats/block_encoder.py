@@ -4,7 +4,7 @@ import abc
 import dataclasses
 from typing import Any
 
-from shardex.gateway.frontend.formats.encoder import Output, ResponseEncoder, create_call_id
+from shardex.gateway.frontend.formats.encoder import Output, ResponseEncoder
 from shardex.gateway.frontend.parameters import Parameters
 from shardex.gateway.frontend.responses import encode_json, frame_event
 from shardex.model.text.reply_deltas import DeltaKind, merge_deltas
@@ -41,7 +41,8 @@ class BlockEncoder(ResponseEncoder):
             if kind is DeltaKind.CALL_END:
                 events += self._close_block(is_call_complete=True)
             elif kind is DeltaKind.CALL_START:
-                events += self._add_block(Block(DeltaKind.ARGUMENTS, len(self._blocks), text, create_call_id()))
+                call_id = self._create_call_id(0, len(self._blocks))
+                events += self._add_block(Block(DeltaKind.ARGUMENTS, len(self._blocks), text, call_id))
             else:
                 if not (self._open_block and self._open_block.kind is kind):
                     events += self._add_block(Block(kind, len(self._blocks)))

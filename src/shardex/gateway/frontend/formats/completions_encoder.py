@@ -1,12 +1,12 @@
 """The JSON bodies and server-sent events of /v1/completions and /v1/chat/completions."""
 
 import collections
-import time
 from collections.abc import Sequence
 from typing import Any
 
 from shardex.gateway.frontend.errors import describe_error, encode_error
-from shardex.gateway.frontend.formats.encoder import Ending, Output, ResponseEncoder, create_call_id
+from shardex.gateway.frontend.event_ids import ChoiceUsage
+from shardex.gateway.frontend.formats.encoder import Ending, Output, ResponseEncoder
 from shardex.gateway.frontend.parameters import ChatParameters, Parameters
 from shardex.gateway.frontend.responses import encode_json, frame_event
 from shardex.model.text.reply_deltas import Delta, DeltaKind, merge_deltas
@@ -23,13 +23,12 @@ class CompletionsEncoder(ResponseEncoder):
         self.needs_opening &= self._is_chat
         self._has_tools = bool(parameters.get_callable_tool_names())
         self._call_counts = collections.Counter[int]()  # By choice index.
-        self._reasoning_token_count = 0
         self._ended_choices: dict[int, dict[str, Any]] = {}
         chat_object = "chat.completion.chunk" if parameters.stream else "chat.completion"
         self._header: dict[str, Any] = {
             "id": "",
             "object": chat_object if self._is_chat else "text_completion",
-            "created": int(time.time()),
+            "created": 0,
             "model": parameters.model,
         }
         if parameters.stream and parameters.stream_options and parameters.stream_options.include_usage:
@@ -38,7 +37,7 @@ class CompletionsEncoder(ResponseEncoder):
 
     def set_request_id(self, request_id: str) -> None:
         super().set_request_id(request_id)
-        self._header["id"] = request_id
+        self._header.update(id=request_id, created=self.created_at_s)
         # Most events differ only in their index, text and token ID. `%.0a` takes the ID and prints nothing.
         self._text_event_format = frame_event(
             encode_json(self._header)[:-1].replace(b"%", b"%%")
@@ -56,8 +55,12 @@ class CompletionsEncoder(ResponseEncoder):
         return self._encode_choice(self._create_choice(index, output))
 
     def finish_choice(self, index: int, output: Output, ending: Ending) -> bytes:
-        self._reasoning_token_count += ending.reasoning_token_count
+        self._reasoning_token_counts[index] = ending.reasoning_token_count
         return self._end_choice(self._create_choice(index, output, ending.reason))
+
+    def restore_choice(self, index: int, usage: ChoiceUsage) -> None:
+        super().restore_choice(index, usage)
+        self._ended_choices[index] = {}
 
     def fail_choice(self, index: int, error: Exception) -> bytes:
         """The response fails if every choice has. Raise `error` unless one was charged."""
@@ -105,7 +108,8 @@ class CompletionsEncoder(ResponseEncoder):
         calls: list[dict[str, Any]] = []
         for kind, text in merge_deltas(deltas):
             if kind is DeltaKind.CALL_START:
-                calls.append({"id": create_call_id(), "type": "function", "function": {"name": text}})
+                call_id = self._create_call_id(index, self._call_counts[index])
+                calls.append({"id": call_id, "type": "function", "function": {"name": text}})
                 self._call_counts[index] += 1
             elif kind is DeltaKind.ARGUMENTS:
                 calls = calls or [{"function": {}}]  # The call began in an earlier event.
@@ -129,8 +133,8 @@ class CompletionsEncoder(ResponseEncoder):
             "total_tokens": self._prompt_token_count + output_token_count,
             "prompt_tokens_details": {"cached_tokens": sum(self._cached_token_counts.values())},
         }
-        if self._reasoning_token_count:
-            usage["completion_tokens_details"] = {"reasoning_tokens": self._reasoning_token_count}
+        if reasoning_token_count := sum(self._reasoning_token_counts.values()):
+            usage["completion_tokens_details"] = {"reasoning_tokens": reasoning_token_count}
         indexes = range(self.choice_count)
         provenances = list(map(self._provenances.get, indexes))
         provenance = provenances[0] if self.choice_count == 1 else {"choices": provenances}

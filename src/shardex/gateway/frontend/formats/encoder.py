@@ -2,11 +2,14 @@
 
 import abc
 import asyncio
-import secrets
+import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+from blake3 import blake3
+
 from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.event_ids import ChoiceUsage
 from shardex.gateway.frontend.parameters import Parameters
 from shardex.ledger.records import RequestRecord
 from shardex.model.text.reply_deltas import Delta, DeltaKind
@@ -28,20 +31,18 @@ class Ending(NamedTuple):
     reasoning_token_count: int = 0
 
 
-def create_call_id() -> str:
-    return secrets.token_hex(_CALL_ID_LENGTH)[:_CALL_ID_LENGTH]
-
-
 class ResponseEncoder(abc.ABC):
     """Encodes one response in the format of its route. Each output must be encoded once, in order."""
 
     def __init__(self, parameters: Parameters, prompt_token_count: int, choice_count: int) -> None:
         self.choice_count = choice_count
         self.needs_opening = bool(parameters.stream)
+        self.created_at_s = int(time.time())  # Unix time. `set_request_id` applies it.
         self._parameters = parameters
         self._request_id = ""
         self._prompt_token_count = prompt_token_count
-        self._cached_token_counts: dict[int, int] = {}  # By choice index, as are the next two.
+        self._cached_token_counts: dict[int, int] = {}  # By choice index, as are the next three.
+        self._reasoning_token_counts: dict[int, int] = {}
         self._output_token_counts: dict[int, int] = {}
         self._provenances: dict[int, dict[str, Any]] = {}  # Of the choices that succeeded or were charged.
         self._turn_lock = asyncio.Lock()
@@ -78,6 +79,14 @@ class ResponseEncoder(abc.ABC):
         """Like `finish_choice`, in a format that has several choices."""
         raise error
 
+    def get_usage(self, index: int) -> ChoiceUsage:
+        counts = self._output_token_counts, self._reasoning_token_counts, self._cached_token_counts
+        return ChoiceUsage(*(each.get(index, 0) for each in counts))
+
+    def restore_choice(self, index: int, usage: ChoiceUsage) -> None:
+        """Count a choice that another front end has ended."""
+        self._output_token_counts[index], self._reasoning_token_counts[index], self._cached_token_counts[index] = usage
+
     def report_charge(self, index: int, token_count: int, choice: Choice, record: RequestRecord | None) -> None:
         """Include a choice in `usage` and `shardex`. `record` is None while it is not durable."""
         self._output_token_counts[index] = token_count
@@ -87,12 +96,16 @@ class ResponseEncoder(abc.ABC):
         if self.choice_count > 1:
             provenance["request_id"] = choice.request_id
 
+    def _create_call_id(self, choice_index: int, call_index: int) -> str:
+        """A front end that resumes the response must find the same one."""
+        return blake3(f"{self._request_id} {choice_index} {call_index}".encode()).hexdigest()[:_CALL_ID_LENGTH]
+
     @abc.abstractmethod
     def _encode_opening(self) -> bytes: ...
 
 
 def _create_provenance(choice: Choice, record: RequestRecord | None) -> dict[str, Any]:
-    if record is None:
+    if record is None or choice.has_unknown_jobs:
         return {"manifest_id": choice.manifest.manifest_id, "jobs": None}
     jobs = [
         {

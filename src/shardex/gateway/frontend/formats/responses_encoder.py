@@ -1,7 +1,6 @@
 """The JSON body and server-sent events of /v1/responses."""
 
 import itertools
-import time
 from typing import Any
 
 from shardex.gateway.frontend.formats.block_encoder import Block, BlockEncoder, Event
@@ -27,7 +26,7 @@ class ResponsesEncoder(BlockEncoder):
             **parameters.echoed_fields,
             "id": "",
             "object": "response",
-            "created_at": int(time.time()),
+            "created_at": 0,
             "model": parameters.model,
             "status": "in_progress",
             "store": False,
@@ -39,7 +38,7 @@ class ResponsesEncoder(BlockEncoder):
 
     def set_request_id(self, request_id: str) -> None:
         super().set_request_id(request_id)
-        self._response["id"] = request_id
+        self._response.update(id=request_id, created_at=self.created_at_s)
 
     def finish_choice(self, index: int, output: Output, ending: Ending) -> bytes:
         events = self._add_output(output) + self._close_block()

@@ -1,13 +1,15 @@
 """Runs the streams that front ends open, and sends each front end its tokens together.
 
 A lost connection cancels its generations at once. Their last records wait for the closes, which the front end sends on
-its next connection. A front end that is silent for MAX_SILENT_SWEEP_COUNT sweeps is given up.
+its next connection. A front end that is silent for MAX_SILENT_SWEEP_COUNT sweeps is given up. A stream with a
+hold outlives both events; see `hold.py`.
 """
 
 import asyncio
 import contextlib
 import functools
 import logging
+from collections.abc import Callable
 from typing import cast
 
 from shardex.clock import get_monotonic_s
@@ -16,6 +18,8 @@ from shardex.gateway.request import GenerationRequest, OversizedRequestError
 from shardex.gateway.scheduler.admission.slots import NoSlotError
 from shardex.gateway.scheduler.engine import Engine
 from shardex.gateway.scheduler.serving.fair_share import FairShare
+from shardex.gateway.scheduler.serving.hold import Attachment
+from shardex.gateway.scheduler.serving.holds import Holds
 from shardex.gateway.scheduler.serving.outbox import TickOutbox
 from shardex.gateway.scheduler.serving.sink import MessageSink
 from shardex.gateway.scheduler.serving.status import SchedulerStatus
@@ -23,7 +27,6 @@ from shardex.gateway.selector import TokenSelector
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel, FailureKind
-from shardex.gateway.streams.states import SchedulerState
 from shardex.gateway.streams.ticks import Ticker
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
@@ -46,7 +49,7 @@ class _Frontend(TickOutbox):
 
     def __init__(self, channel: Channel, ticker: Ticker) -> None:
         super().__init__(channel, ticker)
-        self.sinks: dict[int, MessageSink] = {}  # By stream ID.
+        self.sinks: dict[int, MessageSink | Attachment] = {}  # By stream ID.
         self.silent_sweep_count = 0
 
 
@@ -60,6 +63,10 @@ class StreamServer(SchedulerStatus):
         self._ticker = Ticker(lambda: self.open_count)
         self._process_id = engine.writer.process_id
         self._fair_share = FairShare()
+        self._holds = holds = Holds()
+        node.metrics.add("held_streams", "Generations that wait for their client.", holds.count_held_streams)
+        node.metrics.add("attached_streams_total", "Attachments to held streams.", lambda: holds.attached_count)
+        node.metrics.add("evicted_holds_total", "Holds that gave way to a request.", lambda: holds.evicted_count)
         self._is_refusing_remote_streams = False
         self._sweeper = start_task(run_periodically(self._sweep_frontends, SWEEP_INTERVAL_S))
         for message_type in messages.FRONTEND_MESSAGE_TYPES:
@@ -79,6 +86,13 @@ class StreamServer(SchedulerStatus):
             frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting))
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
+        elif isinstance(message, messages.FindHolds):
+            indexes = list(self._holds.find_holds(message.hold_id, message.request_digest))
+            frontend.send(messages.HoldsFound(message.stream_id, indexes))
+        elif isinstance(message, messages.AttachStream):
+            self._attach_stream(frontend, message)
+        elif isinstance(message, messages.ReleaseHolds):
+            self._holds.release_holds(message.hold_id)
         elif owner := self._find_owner(frontend, message):
             sink = owner.sinks[message.stream_id]
             sink.handle_message(message)
@@ -95,8 +109,9 @@ class StreamServer(SchedulerStatus):
     def require_capacity(self, manifest_id: str, account_id: str) -> None:
         try:
             self._require_capacity(manifest_id, account_id)
-        except OverloadedError:
+        except OverloadedError as error:
             self._engine.demand.add_refusal(manifest_id)
+            error.is_during_takeover = self._holds.evict_hold(manifest_id)  # The front end then tries again.
             raise
 
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
@@ -118,6 +133,7 @@ class StreamServer(SchedulerStatus):
     async def close(self) -> None:
         self._sweeper.cancel()
         self.refuse_remote_streams()
+        self._holds.release_all_holds()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CLOSE_TIMEOUT_S):
                 while self.open_count:
@@ -139,24 +155,40 @@ class StreamServer(SchedulerStatus):
         return next((each for each in owners if each.channel.peer_id == peer_id), None)
 
     def _open_stream(self, frontend: _Frontend, opening: messages.OpenStream) -> None:
-        sink = MessageSink(opening, self.create_request_id(), self._process_id, frontend)
-        frontend.sinks[opening.stream_id] = sink
+        create_sink = functools.partial(MessageSink, opening, self.create_request_id(), self._process_id)
         self.open_count += 1
+        on_result: Callable[[], None]
+        if opening.hold:
+            hold = self._holds.create_hold(opening, frontend, create_sink, self._count_ended_stream)
+            assert hold.sink
+            sink, frontend.sinks[opening.stream_id], on_result = hold.sink, hold.latest, hold.close_sink_if_due
+        else:
+            frontend.sinks[opening.stream_id] = sink = create_sink(frontend)
+            on_result = functools.partial(self._remove_if_done, frontend, sink)
         peer_id = frontend.channel.peer_id
         if self._node.trust.is_service_revoked(peer_id):
             error, kind = UnavailableError(f"the gateway node_id={peer_id} is revoked"), FailureKind.ORDINARY
         elif self._is_refusing_remote_streams and peer_id != self._node.node_id:
             error, kind = UnavailableError("the gateway is stopping"), FailureKind.TEMPORARY
         elif manifest := self._node.registry.get_manifest(opening.manifest_id):
-            self._start_generation(frontend, sink, opening, manifest)
+            self._start_generation(sink, opening, manifest, on_result)
             return
         else:
             error, kind = UnavailableError(f"manifest_id={opening.manifest_id} is not known yet"), FailureKind.TEMPORARY
         sink.report_result(error, kind)
-        self._remove_if_done(frontend, sink)
+        on_result()
+
+    def _attach_stream(self, frontend: _Frontend, message: messages.AttachStream) -> None:
+        key = message.hold
+        hold = self._holds.find_holds(key.hold_id, key.request_digest).get(key.choice_index)
+        if hold and not self._node.trust.is_service_revoked(frontend.channel.peer_id):
+            frontend.sinks[message.stream_id] = hold.attach_frontend(frontend, message.stream_id)
+            self._holds.attached_count += 1
+        else:
+            frontend.send(messages.FenceStream(message.stream_id))
 
     def _start_generation(
-        self, frontend: _Frontend, sink: MessageSink, opening: messages.OpenStream, manifest: VerifiedManifest
+        self, sink: MessageSink, opening: messages.OpenStream, manifest: VerifiedManifest, on_result: Callable[[], None]
     ) -> None:
         selector = None
         if options := opening.selector:
@@ -177,7 +209,7 @@ class StreamServer(SchedulerStatus):
         )
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.
         task = asyncio.create_task(self._generate(request, opening.sizes, sink, was_moving))
-        task.add_done_callback(functools.partial(self._report_result, frontend, sink, request, was_moving))
+        task.add_done_callback(functools.partial(self._report_result, on_result, sink, request, was_moving))
         sink.cancel_generation = task.cancel
 
     async def _generate(
@@ -206,7 +238,7 @@ class StreamServer(SchedulerStatus):
 
     def _report_result(
         self,
-        frontend: _Frontend,
+        on_result: Callable[[], None],
         sink: MessageSink,
         request: GenerationRequest,
         was_moving: bool,
@@ -226,19 +258,26 @@ class StreamServer(SchedulerStatus):
             kind = FailureKind.ORDINARY
             if isinstance(result, OverloadedError):
                 self._engine.demand.add_refusal(request.manifest.manifest_id)
+                if self._holds.evict_hold(request.manifest.manifest_id):
+                    kind = FailureKind.TEMPORARY
         sink.report_result(result, kind)
-        self._remove_if_done(frontend, sink)
+        on_result()
 
     def _is_within_share(self, manifest_id: str, account_id: str) -> bool:
         """An account that its own few long prompts have overloaded gains nothing if others are held to their shares."""
         return not self._engine.admission.limit.is_above_share(manifest_id, account_id)
 
-    def _remove_if_done(self, frontend: _Frontend, sink: MessageSink) -> None:
-        if sink.machine.state is SchedulerState.DONE:
+    def _remove_if_done(self, frontend: _Frontend, sink: MessageSink | Attachment) -> None:
+        if sink.is_done:
             del frontend.sinks[sink.stream_id]
-            self.open_count -= 1
+            if isinstance(sink, MessageSink):  # A hold reports the end of its own.
+                self._count_ended_stream()
+
+    def _count_ended_stream(self) -> None:
+        self.open_count -= 1
 
     async def _sweep_frontends(self) -> None:
+        self._holds.expire_holds()
         for channel, frontend in list(self._frontends.items()):
             frontend.silent_sweep_count += channel.peer_id != self._node.node_id
             if frontend.silent_sweep_count >= MAX_SILENT_SWEEP_COUNT:

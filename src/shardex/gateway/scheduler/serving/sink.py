@@ -68,6 +68,10 @@ class MessageSink:
         self._masked_ids: list[int] | None = None  # The output before the latest mask.
         self._prefetched_mask: asyncio.Future[messages.StreamMessage | None] | None = None
 
+    @property
+    def is_done(self) -> bool:
+        return self.machine.state is SchedulerState.DONE
+
     def report_start(self) -> None:
         self._send(Event.START, messages.StreamStarted(self.stream_id, self.request_id, self._process_id))
 

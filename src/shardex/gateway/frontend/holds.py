@@ -1,0 +1,123 @@
+"""Finds the held streams of a request that a client repeats with `Last-Event-ID`.
+
+- A hold's ID derives from the account and the client's key, so no other account can find or release it.
+- Its digest covers the route, the body, the manifest and the prompts. So a replay is decoded as the first response was.
+- The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
+- A choice that the client has no event of simply starts again. Any other needs its hold.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import re
+from collections.abc import Collection
+
+import msgspec
+from aiohttp import web
+from blake3 import blake3
+
+from shardex.errors import InvalidInputError, UnavailableError
+from shardex.gateway.frontend.errors import HoldNotFoundError
+from shardex.gateway.frontend.event_ids import HOLD_HEADER, LAST_EVENT_ID_HEADER, NO_EVENT_ID, ResponseCursor
+from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
+from shardex.gateway.streams import messages
+from shardex.manifest.schema import VerifiedManifest
+from shardex.node.runtime import Node
+from shardex.registry.coverage import Coverage
+from shardex.registry.records import ApiKeyRecord, OutageCause
+from shardex.trust.identity import Role
+
+LOOKUP_TIMEOUT_S = 2.0
+_KEY_PATTERN = re.compile(r"[\w-]{8,128}", re.ASCII)
+
+
+def _compute_hold_id(account_id: str, key: str) -> bytes:
+    if not _KEY_PATTERN.fullmatch(key):
+        raise InvalidInputError(f"{HOLD_HEADER}={key[:200]!r} must have 8 to 128 letters, digits, `-` or `_`")
+    return blake3(f"{key} {account_id}".encode()).digest(16)
+
+
+@dataclasses.dataclass(slots=True)
+class HeldRequest:
+    hold_id: bytes
+    cursor: ResponseCursor
+    is_resumed: bool
+    request_digest: bytes  # Of the route and the body, until `bind_prompts`.
+    links: dict[int, SchedulerLink] = dataclasses.field(default_factory=dict)  # Of the held choices, by index.
+
+    def bind_prompts(self, manifest_id: str, prompts: list[tuple[list[int], int]]) -> None:
+        self.request_digest = blake3(msgspec.msgpack.encode([self.request_digest, manifest_id, prompts])).digest(16)
+
+    def create_key(self, choice_index: int) -> messages.HoldKey:
+        return messages.HoldKey(self.hold_id, self.request_digest, choice_index)
+
+
+def parse_held_request(request: web.Request, account_id: str, body: bytes) -> HeldRequest | None:
+    """Return None unless the client has asked for a hold."""
+    key, last_event_id = request.headers.get(HOLD_HEADER), request.headers.get(LAST_EVENT_ID_HEADER)
+    if key is None:
+        if last_event_id is not None:
+            raise InvalidInputError(f"{LAST_EVENT_ID_HEADER} needs the header {HOLD_HEADER} of the first request")
+        return None
+    digest = blake3(request.path.encode() + b" " + body).digest()
+    cursor = ResponseCursor(last_event_id or NO_EVENT_ID)
+    return HeldRequest(_compute_hold_id(account_id, key), cursor, last_event_id is not None, digest)
+
+
+class HoldFinder:
+    def __init__(self, node: Node, coverage: Coverage, links: SchedulerLinks) -> None:
+        self._node = node
+        self._coverage = coverage
+        self._links = links
+
+    async def release_hold(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        """The route with which a client says that it will not resume. It cannot know all of the schedulers."""
+        message = messages.ReleaseHolds(_compute_hold_id(caller.account_id, request.match_info["key"]))
+        for gateway_id in self._list_gateway_ids():
+            self._links.get_link(gateway_id).send(message)
+        return web.Response(status=204)
+
+    async def find_links(self, held: HeldRequest, manifest: VerifiedManifest, choice_count: int) -> None:
+        """Set `held.links`. Raise an error if a choice that the client has a part of is not found."""
+        cursor = held.cursor
+        cursor.require_choice_count(choice_count)
+        indexes = set(range(choice_count)) - cursor.ended_choices.keys()
+        prefixes = tuple(cursor.scheduler_prefixes.values())
+        named_ids = {each for each in self._list_gateway_ids() if each.startswith(prefixes)}
+        silent_ids = await self._ask_schedulers(held, named_ids, indexes)
+        if not indexes <= held.links.keys():
+            other_ids = {self._node.node_id, *self._coverage.count_chains(manifest)} - named_ids
+            await self._ask_schedulers(held, other_ids, indexes)
+        if indexes & cursor.positions.keys() <= held.links.keys():
+            return
+        if not all(map(self._is_lost, silent_ids)):
+            raise UnavailableError("this gateway does not reach the scheduler of the stream")
+        raise HoldNotFoundError(
+            "the stream is no longer held: it has failed or expired, its scheduler is lost, or the request differs"
+        )
+
+    def _list_gateway_ids(self) -> set[str]:
+        services = self._node.registry.list_services(Role.GATEWAY)
+        return {self._node.node_id, *(each.address.node_id for each in services)}
+
+    def _is_lost(self, gateway_id: str) -> bool:
+        outage = self._node.registry.outages.rows.get(gateway_id)
+        return outage is not None and outage.cause in (OutageCause.SILENT, OutageCause.STOPPED)
+
+    async def _ask_schedulers(self, held: HeldRequest, gateway_ids: Collection[str], indexes: set[int]) -> set[str]:
+        """Return those that have not answered, unless all of `indexes` were found first."""
+        silent_ids = set(gateway_ids)
+        links = {each: link for each in gateway_ids if (link := self._links.get_link(each)).is_answering()}
+        lookups = {link.find_holds(held.hold_id, held.request_digest): each for each, link in links.items()}
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+                    while lookups and not indexes <= held.links.keys():
+                        for lookup in (await asyncio.wait(lookups, return_when=asyncio.FIRST_COMPLETED))[0]:
+                            silent_ids.remove(gateway_id := lookups.pop(lookup))
+                            for index in indexes.intersection(lookup.result()):
+                                held.links.setdefault(index, links[gateway_id])
+        finally:
+            for lookup in lookups:
+                lookup.cancel()
+        return silent_ids

@@ -1,0 +1,216 @@
+"""A stream that outlives its front end. It stands between the stream's sink and its front ends, and does no I/O.
+
+- It logs what the sink sends. A front end that attaches gets the log in one message, and then the later messages.
+- Only the latest front end is sent anything, and only it answers queries. The one before it is fenced.
+- A fenced or lost front end may still write the tokens that it has. So the stream is charged for the largest count of
+  all front ends, and is closed only when no open one could exceed that. A replayed token is thus paid once.
+- A stream that was aborted, cancelled or failed is never replayed, because it has tokens that nobody will pay for.
+
+For example, A was given 120 tokens and has acknowledged 100. The client attaches at B and leaves after 90. The record
+waits for A's close, which may say 120. Had B delivered all 200 tokens, it would not wait.
+"""
+
+from collections.abc import Callable
+
+from shardex.gateway.scheduler.serving.sink import MessageSink, Outbox
+from shardex.gateway.streams import messages
+from shardex.gateway.streams.states import HOLD_TRANSITIONS, Event, HoldState, StateMachine
+
+MAX_ATTACHMENT_COUNT = 64  # It bounds a stream's replays, and how long it can be held.
+_PROGRESS_QUERY_KEY = -1
+
+
+class Attachment:
+    """One front end's part in a held stream. It takes that front end's messages, as a sink would."""
+
+    __slots__ = ("given_count", "has_result", "hold", "is_done", "outbox", "stream_id")
+
+    def __init__(self, hold: "Hold", outbox: Outbox, stream_id: int) -> None:
+        self.hold = hold
+        self.outbox = outbox
+        self.stream_id = stream_id
+        self.given_count: int | None = None  # Once it gets no further token, the most that it can write.
+        self.has_result = False
+        self.is_done = False  # It is closed, and takes no further message.
+
+    def acknowledge_tokens(self, written_count: int, sent_count: int, released_count: int) -> None:
+        if sink := self.hold.sink:
+            sink.acknowledge_tokens(written_count, sent_count, released_count)
+
+    def handle_message(self, message: messages.StreamMessage) -> None:
+        if isinstance(message, messages.CloseStream):
+            self.hold.close_attachment(self, message)
+        elif self.given_count is None:
+            self.hold.handle_reply(message)
+
+    def handle_disconnect(self) -> None:
+        self.hold.detach_frontend(self)
+
+    def expire(self) -> None:
+        self.hold.close_attachment(self, None)
+
+
+class Hold:
+    """The `Outbox` of `sink`. `on_change` follows each event, and is given the state before it."""
+
+    def __init__(
+        self,
+        opening: messages.OpenStream,
+        outbox: Outbox,
+        create_sink: Callable[[Outbox], MessageSink],
+        on_change: Callable[["Hold", HoldState], None],
+        on_done: Callable[[], None],
+    ) -> None:
+        assert opening.hold
+        self.key = opening.hold
+        self.account_id, self.manifest_id = opening.account_id, opening.manifest_id
+        self.machine = StateMachine(HOLD_TRANSITIONS, HoldState.ATTACHED)
+        self.sink: MessageSink | None = create_sink(self)  # Until the stream is both closed and recorded.
+        self.latest = Attachment(self, outbox, opening.stream_id)
+        self._on_change, self._on_done = on_change, on_done
+        self._sampling, self._continuation = opening.sampling, opening.continuation
+        self._earlier_tokens = opening.earlier_tokens
+        self._is_buffered = opening.is_buffered
+        self._receiver: Outbox | None = outbox  # That of `latest`, until it is detached.
+        self._open_attachments = [self.latest]
+        self._attachment_count = 1
+        self._log: list[messages.ReplayedMessage] = []
+        self._logged_count = len(opening.continuation.token_ids) if opening.continuation else 0  # Of tokens.
+        self._token_ids: list[int] = []  # Those after the log's last message.
+        self._edge_digests = b""
+        self._queries: dict[int, messages.QueryMask | messages.QueryProgress] = {}  # Those without an answer.
+        self._is_delivered: bool | None = False  # None if a lost front end may have sent a buffered output.
+
+    @property
+    def is_attachable(self) -> bool:
+        return self.machine.accepts_event(Event.ATTACH) and self._attachment_count < MAX_ATTACHMENT_COUNT
+
+    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None:
+        self._token_ids.append(token_id)
+        self._edge_digests = edge_digests
+        if self._receiver:
+            self._receiver.add_token(stream_id, token_id, edge_digests, is_urgent)
+
+    def send(self, message: messages.StreamMessage) -> bool:
+        if isinstance(message, messages.StreamResult | messages.StreamRecorded):
+            return self._send_outcome(message)
+        if self._receiver:
+            self._receiver.send(message)
+        if isinstance(message, messages.AbortStream):
+            self.release()
+        elif isinstance(message, messages.QueryMask):
+            self._queries[message.query_id] = message
+        elif isinstance(message, messages.QueryProgress):
+            self._queries[_PROGRESS_QUERY_KEY] = message
+        else:
+            assert isinstance(message, messages.ReplayedMessage)
+            self._log_tokens()
+            self._log.append(message)
+        return True
+
+    def attach_frontend(self, outbox: Outbox, stream_id: int) -> Attachment:
+        assert self.is_attachable
+        self._stop_sending()
+        self.latest.outbox.send(messages.FenceStream(self.latest.stream_id))
+        self.latest, self._receiver = Attachment(self, outbox, stream_id), outbox
+        self.latest.has_result = bool(self._log) and isinstance(self._log[-1], messages.StreamResult)
+        self._open_attachments.append(self.latest)
+        self._attachment_count += 1
+        if self.sink:
+            self.sink.stream_id = stream_id
+        self._log_tokens()
+        sent_count, log = self.sink.sent_count if self.sink else 0, [*self._log, *self._queries.values()]
+        outbox.send(
+            messages.StreamAttached(
+                stream_id, self._sampling, self._continuation, self._earlier_tokens, sent_count, log
+            )
+        )
+        self._apply_event(Event.ATTACH)
+        return self.latest
+
+    def detach_frontend(self, attachment: Attachment) -> None:
+        if attachment is self.latest:
+            self._stop_sending()
+            self._apply_event(Event.DETACH)
+
+    def close_attachment(self, attachment: Attachment, close: messages.CloseStream | None) -> None:
+        """`close` is None if the front end was given up. Its last acknowledgement then stands."""
+        attachment.is_done = True
+        del attachment.hold  # It would form a cycle with `latest`.
+        self._open_attachments.remove(attachment)
+        if close is None:
+            if self._is_buffered and attachment.has_result and not self._is_delivered:
+                self._is_delivered = None
+        elif self.sink:
+            self.sink.sent_count = max(self.sink.sent_count, close.sent_count)
+        if close and close.is_delivered:
+            self._is_delivered = True
+            self._apply_event(Event.DELIVER)
+        elif attachment is self.latest:
+            # A client that leaves cannot keep a buffered output's charge provisional.
+            is_held = close is None or (close.is_held and not (self._is_buffered and attachment.has_result))
+            self._stop_sending()
+            self._apply_event(Event.DETACH if is_held else Event.RELEASE)
+        self.close_sink_if_due()
+
+    def handle_reply(self, message: messages.StreamMessage) -> None:
+        if isinstance(message, messages.TokenMask):
+            self._queries.pop(message.query_id, None)
+        elif isinstance(message, messages.StreamProgress):
+            self._queries.pop(_PROGRESS_QUERY_KEY, None)
+        if self.sink:
+            self.sink.handle_message(message)
+
+    def release(self) -> None:
+        """Refuse further front ends. An attached one continues, as if it had not asked for a hold."""
+        self._apply_event(Event.RELEASE)
+        self.close_sink_if_due()
+
+    def close_sink_if_due(self) -> None:
+        """Call this also after the sink's result."""
+        if (sink := self.sink) is None:
+            return
+        if self.machine.state is HoldState.DELIVERED:
+            sink.handle_message(messages.CloseStream(sink.stream_id, sink.sent_count, True))
+        elif self.machine.state is HoldState.RELEASED:
+            if not (self._receiver or self._is_delivered):
+                sink.handle_disconnect()
+            if not any(self._can_raise_charge(each, sink.sent_count) for each in self._open_attachments):
+                if self._is_delivered is None:
+                    sink.expire()
+                else:
+                    sink.handle_message(messages.CloseStream(sink.stream_id, sink.sent_count, self._is_delivered))
+        if self.sink and sink.is_done:
+            self.sink = None
+            self._on_done()
+
+    def _can_raise_charge(self, attachment: Attachment, sent_count: int) -> bool:
+        if attachment.given_count is None:
+            return True
+        return attachment.has_result if self._is_buffered else attachment.given_count > sent_count
+
+    def _send_outcome(self, message: messages.StreamResult | messages.StreamRecorded) -> bool:
+        """A front end that has detached gets it too, because it would otherwise write the record itself."""
+        is_sent = self.latest.outbox.send(message) and self._receiver is not None
+        if isinstance(message, messages.StreamResult):
+            self.latest.has_result = is_sent
+            self._log_tokens()
+            self._log.append(message)
+            if message.failure or (self._is_buffered and not is_sent):
+                self._apply_event(Event.RELEASE)
+        return is_sent
+
+    def _stop_sending(self) -> None:
+        if self._receiver:
+            self.latest.given_count, self._receiver = self._logged_count + len(self._token_ids), None
+
+    def _log_tokens(self) -> None:
+        if self._token_ids:
+            self._log.append(messages.LoggedTokens(0, self._token_ids, self._edge_digests))
+            self._logged_count += len(self._token_ids)
+            self._token_ids = []
+
+    def _apply_event(self, event: Event) -> None:
+        previous_state = self.machine.state
+        if self.machine.apply_event(event):
+            self._on_change(self, previous_state)
