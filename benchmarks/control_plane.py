@@ -1,14 +1,13 @@
-"""Coordinators under thousands of simulated members. Run: python -m benchmarks.control_plane --members 6000
+"""The real services under thousands of simulated members: python -m benchmarks.control_plane --help
 
-A simulated member is the real CoordinatorLink with its own certificate and TLS connections. It reports and is
-placed, but loads no block, so thousands fit in one process. The store, coordinators and gateways are real.
-Each process of simulated members has a core of its own, so that it is not the bottleneck; the rest share the others.
+The members join, and then each of `--phases` runs. No request is sent, so the ledger's records are left to
+`benchmarks.ledger_traffic`. Each phase prints the CPU time of each role, and what the store sent to gateways by prefix.
 """
 
 import argparse
 import asyncio
-import gc
-import logging
+import collections
+import contextlib
 import multiprocessing
 import os
 import resource
@@ -17,184 +16,216 @@ import tempfile
 import time
 from pathlib import Path
 
+import aiohttp
 import psutil
 import uvloop
+from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks.machines.samples import fetch_counters
+from benchmarks.simulated_members import COUNTER_NAMES, run_members
+from shardex.cluster.client import provision_publisher
+from shardex.cluster.description import PUBLISHER_DIRECTORY_NAME
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
-from shardex.errors import UnavailableError
-from shardex.member.assignment import REPORT_INTERVAL_S
-from shardex.node.config import parse_address
-from shardex.node.directory import NodeDirectory, load_key
-from shardex.node.link import CoordinatorLink
-from shardex.node.messages import AnnounceMember, AssignmentChanged, ReportMember, SchedulerChanged
-from shardex.registry.records import Capacity
-from shardex.tasks import wait_for_event
-from shardex.transport.endpoint import Credentials, Endpoint
-from shardex.trust.certificates import Authority
-from shardex.trust.identity import Identity, Role
+from shardex.node.loading import read_file
+from shardex.node.runtime import open_node
+from shardex.registry.access import create_invitation_secrets
+from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
-from shardex.trust.state import TrustState
 
-COUNTER_NAMES = ("leased", "assigned", "connections", "revoked", "lease_losses")
+PHASE_TIMEOUT_S = 400
+STEADY_DURATION_S = 30
+QUERY_PATHS = ("/healthz", "/v1/models", "/v1/audits", "/v1/status", "/v1/members")
+TRAFFIC_NAMES = [f"shardex_store_{name}_total" for name in ("messages", "keys", "received_bytes")]
 
 
-class SimulatedMember:
-    def __init__(self, directory, authority, authority_pem, coordinators):
-        identity = Identity.generate()
-        directory = NodeDirectory(directory / identity.node_id)
-        directory.create()
-        directory.save_certificate(identity, *authority.issue_certificate(identity.node_id, Role.MEMBER))
-        endpoint = Endpoint(Credentials(authority_pem, directory.certificate_path))
-        endpoint._create_connection(False, False)  # Builds the TLS context before the measurement.
-        self.trust = TrustState()
-        self.link = CoordinatorLink(endpoint, self.trust, directory, coordinators, identity.node_id)
-        self.lease_loss_count = 0
-        self.is_assigned = False
-        self._must_report = asyncio.Event()
-        self.trust.add_listener(self._count_lease_loss)
-        endpoint.on_message(SchedulerChanged, lambda *_: None, Role.COORDINATOR)
-        endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
-        endpoint.on_connect(lambda connection: connection.send(AnnounceMember()))
-        endpoint.on_connect(self._handle_connect)
+class Benchmark:
+    def __init__(self, cluster, session, member_count, arrays, processes):
+        self._cluster, self._session = cluster, session
+        self._member_count, self._arrays, self._processes = member_count, arrays, processes
+        self._coordinators = cluster.list_nodes(Role.COORDINATOR)
 
-    def _handle_connect(self, connection):
-        connection.on_close(lambda _: self._must_report.set())
-        self._must_report.set()
+    async def run_join(self):
+        async with self._measure_costs("join"):
+            for name in ("leased", "assigned", "admitted"):
+                await self._wait_for_total(f"then all {name}", name, self._member_count)
+            await self._wait_for_total("then all connected twice", "connections", 2 * self._member_count)
 
-    def _count_lease_loss(self):
-        self.lease_loss_count += not self.trust.has_lease
+    async def run_steady(self):
+        await self._wait_until_placed()
+        async with self._measure_costs("steady state"):
+            await asyncio.sleep(STEADY_DURATION_S)
 
-    async def run(self, delay_s):
-        await asyncio.sleep(delay_s)
-        await asyncio.gather(self.link.run(is_connected_to_all=False), self._keep_reporting())
+    async def run_demand(self):
+        """Demand has a Zipf distribution, and another model leads every 15 s, so members move."""
+        registry = self._cluster.registry
+        manifest_ids = [manifest.manifest_id for manifest in registry.list_current_manifests()]
+        async with self._measure_costs("changing demand"):
+            for _ in range(4):
+                manifest_ids.insert(0, manifest_ids.pop())
+                demand = {each: 100 * self._member_count / rank for rank, each in enumerate(manifest_ids, 1)}
+                await registry.report_demand("benchmark", demand, [])
+                await asyncio.sleep(15)
 
-    async def _keep_reporting(self):
-        await self.link.wait_for_lease()
-        while True:
-            self._must_report.clear()
-            try:
-                assignment = await self.link.call(ReportMember(Capacity(1 << 30, 1 << 30), []))
-                self.is_assigned = assignment.block is not None
-                await wait_for_event(self._must_report, REPORT_INTERVAL_S)
-            except UnavailableError:
+    async def run_queries(self):
+        """The slowest /healthz during a query shows how long the query stalls the gateway's streams."""
+        url = self._cluster.description.api_urls[0]
+        for path in QUERY_PATHS:
+            durations_s, stalls_s = [], []
+            for _ in range(5):
+                query = asyncio.create_task(self._time_query(url + path))
+                while not query.done():
+                    stalls_s.append(await self._time_query(url + "/healthz"))
+                    await asyncio.sleep(0.002)
+                durations_s.append(round(query.result(), 3))
                 await asyncio.sleep(1)
+            print(f"{path}: {durations_s} s, longest stall {max(stalls_s):.3f} s")
 
-    def get_counters(self):
-        connection_count = len(self.link.pool.connections)
-        return (
-            self.trust.has_lease,
-            self.is_assigned,
-            connection_count,
-            bool(self.trust.revocations),
-            self.lease_loss_count,
+    async def run_restart(self):
+        await asyncio.sleep(10)
+        previous_loss_count = self._get_total("lease_losses")
+        for coordinator in self._coordinators:
+            os.kill(coordinator.pid, signal.SIGKILL)
+        started_at_s = time.monotonic()
+        await asyncio.gather(*map(self._cluster.restart_node, self._coordinators))
+        while time.monotonic() < started_at_s + 25:
+            await asyncio.sleep(2.5)
+            print(f"  {time.monotonic() - started_at_s:.0f} s: {self._get_total('connections')} connections")
+        await self._wait_for_total("then all connected twice", "connections", 2 * self._member_count)
+        print(
+            f"leases lost in the restart of all coordinators: {self._get_total('lease_losses') - previous_loss_count}"
         )
 
+    async def run_faults(self):
+        await self._cluster.registry.revoke(Revocation(RevocationKind.SIGNER, "0" * 64))
+        await self._wait_for_total("revocation known to all", "revoked", self._member_count)
+        os.kill(self._coordinators[0].pid, signal.SIGKILL)
+        async with self._measure_costs("one coordinator killed"):
+            await asyncio.sleep(25)
+        await self._cluster.restart_node(self._coordinators[0])
+        await self._wait_for_total("all reconnected after its restart", "connections", 2 * self._member_count)
+        os.kill(self._coordinators[1].pid, signal.SIGSTOP)
+        async with self._measure_costs("another paused"):
+            await asyncio.sleep(25)
+        os.kill(self._coordinators[1].pid, signal.SIGCONT)
 
-def run_members(operator_path, coordinators, member_count, ramp_s, counters, barrier):
-    async def simulate():
-        operator = NodeDirectory(operator_path)
-        authority, authority_pem = Authority(load_key(operator.authority_key_path)), operator.authority_path.read_text()
-        addresses = [parse_address(address) for address in coordinators]
-        directory = operator_path.parent / "simulated"
-        members = [SimulatedMember(directory, authority, authority_pem, addresses) for _ in range(member_count)]
-        gc.freeze()
-        gc.disable()
-        barrier.wait()
-        tasks = [asyncio.create_task(each.run(ramp_s * index / member_count)) for index, each in enumerate(members)]
-        while not any(task.done() and task.result() for task in tasks):
-            counters[:] = [sum(column) for column in zip(*(member.get_counters() for member in members), strict=True)]
-            await asyncio.sleep(0.2)
+    def _get_total(self, name):
+        return sum(array[COUNTER_NAMES.index(name)] for array in self._arrays)
 
-    logging.disable(logging.WARNING)
-    uvloop.run(simulate())
+    async def _time_query(self, url):
+        started_at_s = time.monotonic()
+        async with self._session.get(url) as response:
+            await response.read()
+        return time.monotonic() - started_at_s
 
-
-async def measure_phases(cluster, member_count, get_total, is_join_only, restart_count):
-    async def measure_phase(name, counter_name, expected):
+    async def _wait_for_total(self, name, counter_name, expected):
         reported_at_s = started_at_s = time.monotonic()
-        while get_total(counter_name) != expected and time.monotonic() - started_at_s < 300:
+        while self._get_total(counter_name) != expected and time.monotonic() - started_at_s < PHASE_TIMEOUT_S:
             await asyncio.sleep(0.05)
             if time.monotonic() - reported_at_s > 20:
                 reported_at_s = time.monotonic()
-                print(f"  {reported_at_s - started_at_s:.0f} s: {get_total(counter_name)} of {expected}")
-        totals = {each: get_total(each) for each in COUNTER_NAMES}
+                print(f"  {reported_at_s - started_at_s:.0f} s: {list(map(self._get_total, COUNTER_NAMES))}")
+        totals = {each: self._get_total(each) for each in COUNTER_NAMES}
         print(f"{name}: {time.monotonic() - started_at_s:.1f} s {totals}")
 
-    async def measure_cpu(name, nodes):
-        processes = [psutil.Process(node.pid) for node in nodes]
-        for process in processes:
-            process.cpu_percent()
-        await asyncio.sleep(25)
-        usage = [
-            f"{process.cpu_percent():.0f}% of a core, {process.memory_info().rss >> 20} MiB" for process in processes
-        ]
-        print(f"{name}: {usage}, lease_losses={get_total('lease_losses')}")
+    async def _wait_until_placed(self):
+        """Standbys and screeners are admitted after the holders."""
+        members, started_at_s = self._cluster.registry.members, time.monotonic()
+        while time.monotonic() - started_at_s < PHASE_TIMEOUT_S:
+            await members.refresh()
+            if all(set(each.assigned_blocks) <= set(each.admitted_blocks) for each in members.rows.values()):
+                break
+            await asyncio.sleep(3)
+        block_count = sum(len(each.admitted_blocks) for each in members.rows.values())
+        print(f"then {block_count} blocks admitted: {time.monotonic() - started_at_s:.1f} s")
 
-    coordinators = cluster.list_nodes(Role.COORDINATOR)
-    await measure_phase("all leased", "leased", member_count)
-    await measure_phase("then all assigned", "assigned", member_count)
-    await measure_phase("then all connected twice", "connections", 2 * member_count)
-    for _ in range(restart_count):
-        await asyncio.sleep(10)
-        previous_loss_count = get_total("lease_losses")
-        for coordinator in coordinators:
-            os.kill(coordinator.pid, signal.SIGKILL)
-        started_at_s = time.monotonic()
-        await asyncio.gather(*map(cluster.restart_node, coordinators))
-        await asyncio.sleep(started_at_s + 25 - time.monotonic())
-        await measure_phase("25 s after restarting all, connected twice", "connections", 2 * member_count)
-        print(f"leases lost in the restart: {get_total('lease_losses') - previous_loss_count}")
-    if is_join_only:
-        return
-    await measure_cpu("steady state", coordinators)
-    await cluster.registry.revoke(Revocation(RevocationKind.SIGNER, "0" * 64))
-    await measure_phase("revocation known to all", "revoked", member_count)
-    os.kill(coordinators[0].pid, signal.SIGKILL)
-    await measure_cpu("one coordinator killed", coordinators[1:])
-    await cluster.restart_node(coordinators[0])
-    await measure_phase("all reconnected after its restart", "connections", 2 * member_count)
-    os.kill(coordinators[1].pid, signal.SIGSTOP)
-    await measure_cpu("another paused", coordinators[:1])
+    @contextlib.asynccontextmanager
+    async def _measure_costs(self, name):
+        before, started_at_s = await self._read_counters(), time.monotonic()
+        yield
+        duration_s = time.monotonic() - started_at_s
+        rates = {key: (count - before[key]) / duration_s for key, count in (await self._read_counters()).items()}
+        cores = {key[1]: round(rate, 2) for key, rate in rates.items() if key[0] == "cpu"}
+        memory_mib = [
+            process.memory_info().rss >> 20 for node in self._coordinators for process in _list_tree(node.pid)
+        ]
+        print(f"{name}, {duration_s:.0f} s: cores={cores}, lease_losses={self._get_total('lease_losses')}")
+        print(f"  coordinators' processes: {memory_mib} MiB; the store sent {rates['sent',] / 1e6:.3f} MB/s")
+        print(f"  {'to gateways, per second':32}{'messages':>10}{'keys':>10}{'bytes':>10}")
+        for labels in sorted({key[1:] for key in rates if key[0] in TRAFFIC_NAMES}):
+            figures = [rates.get((each, *labels), 0) for each in TRAFFIC_NAMES]
+            if figures[0] >= 1 or figures[2] >= 1000:
+                print(f"  {' '.join(labels):32}" + "".join(f"{figure:10.0f}" for figure in figures))
+
+    async def _read_counters(self):
+        counters, description = collections.Counter(), self._cluster.description
+        roles = [*((str(node.role), node.pid) for node in description.nodes if node.role != Role.MEMBER)]
+        for role, pid in roles + [("simulated", process.pid) for process in self._processes]:
+            counters["cpu", role] += sum(sum(process.cpu_times()[:2]) for process in _list_tree(pid))
+        for node in self._cluster.list_nodes(Role.STORE):
+            counters["sent",] += (await asyncio.to_thread(fetch_counters, node))["sent_bytes"]
+        for url in description.api_urls:
+            async with self._session.get(url + "/metrics") as response:
+                for family in text_string_to_metric_families(await response.text()):
+                    for each in (sample for sample in family.samples if sample.name in TRAFFIC_NAMES):
+                        counters[each.name, each.labels["operation"], each.labels["prefix"]] += each.value
+        return counters
+
+
+def _list_tree(pid):
+    try:
+        return [psutil.Process(pid), *psutil.Process(pid).children(recursive=True)]
+    except psutil.NoSuchProcess:
+        return []
+
+
+async def read_block_files(cluster):
+    directory = cluster.operator.path / PUBLISHER_DIRECTORY_NAME
+    async with open_node(await provision_publisher(cluster.operator, cluster.registry, directory), directory) as node:
+        return {
+            (manifest.manifest_id, index): (manifest.content, bytes(await read_file(node, manifest, block.file)))
+            for manifest in cluster.registry.list_current_manifests()
+            for index, block in enumerate(manifest.content.blocks)
+        }
 
 
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--members", type=int, default=6000)
-    parser.add_argument("--processes", type=int, default=2)
+    parser.add_argument("--processes", type=int, default=2, help="Of simulated members.")
     parser.add_argument("--ramp-s", type=float, default=0.0, help="Spread the members' start over this time.")
     parser.add_argument("--coordinators", type=int, default=2)
-    parser.add_argument("--join-only", action="store_true")
-    parser.add_argument("--restarts", type=int, default=0, help="Restart all coordinators at once, this many times.")
+    parser.add_argument("--gateways", type=int, default=2)
+    parser.add_argument("--models", type=int, default=4)
+    phase_names = ["steady", "demand", "queries", "restart", "faults"]
+    parser.add_argument("--phases", nargs="*", choices=phase_names, default=phase_names)
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, cores[: -arguments.processes])
     context = multiprocessing.get_context("spawn")
     arrays = [context.Array("q", len(COUNTER_NAMES)) for _ in range(arguments.processes)]
     barrier = context.Barrier(arguments.processes + 1)
-    share_count = arguments.members // arguments.processes
-    with tempfile.TemporaryDirectory() as directory:
+    async with contextlib.AsyncExitStack() as resources:
         options = LocalClusterOptions(
-            Path(directory), standin_count=10, member_count=60, store="etcd", coordinator_count=arguments.coordinators
+            Path(resources.enter_context(tempfile.TemporaryDirectory())),
+            standin_count=arguments.models,
+            store="etcd",
+            coordinator_count=arguments.coordinators,
+            gateway_count=arguments.gateways,
         )
-        async with start_local_cluster(options) as cluster:
-            common = (cluster.operator.path, cluster.operator.config.coordinators, share_count, arguments.ramp_s)
-            processes = [context.Process(target=run_members, args=(*common, array, barrier)) for array in arrays]
-            try:
-                for process, core in zip(processes, reversed(cores), strict=False):
-                    process.start()
-                    os.sched_setaffinity(process.pid, [core])
-                await asyncio.to_thread(barrier.wait)
-                await measure_phases(
-                    cluster,
-                    share_count * arguments.processes,
-                    lambda name: sum(array[COUNTER_NAMES.index(name)] for array in arrays),
-                    arguments.join_only,
-                    arguments.restarts,
-                )
-            finally:
-                for process in processes:
-                    process.kill()
+        cluster = await resources.enter_async_context(start_local_cluster(options))
+        secrets = await create_invitation_secrets(cluster.registry, Role.MEMBER, arguments.members, 3600)
+        common = cluster.operator.path, cluster.operator.config.coordinators, await read_block_files(cluster)
+        processes = []
+        for index, array in enumerate(arrays):
+            own_arguments = secrets[index :: len(arrays)], arguments.ramp_s, array, barrier
+            processes.append(process := context.Process(target=run_members, args=(*common, *own_arguments)))
+            process.start()
+            resources.callback(process.kill)
+        await asyncio.to_thread(barrier.wait)
+        headers = {"Authorization": f"Bearer {cluster.description.admin_key}"}
+        session = await resources.enter_async_context(aiohttp.ClientSession(headers=headers, raise_for_status=True))
+        benchmark = Benchmark(cluster, session, arguments.members, arrays, processes)
+        for name in ("join", *arguments.phases):
+            await getattr(benchmark, f"run_{name}")()
 
 
 if __name__ == "__main__":
