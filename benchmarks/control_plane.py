@@ -200,6 +200,7 @@ async def main():
     parser.add_argument("--phases", nargs="*", choices=phase_names, default=phase_names)
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     context = multiprocessing.get_context("spawn")
     arrays = [context.Array("q", len(COUNTER_NAMES)) for _ in range(arguments.processes)]
     barrier = context.Barrier(arguments.processes + 1)

@@ -2,10 +2,12 @@ import asyncio
 import contextlib
 import socket
 import sys
+import threading
 
 import pytest
 
 from shardex.transport import paced_listener
+from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.paced_listener import PacedListener
 from tests.support import wait_until
 
@@ -43,3 +45,20 @@ async def test_connection_that_its_client_has_closed_gets_no_handshake():
             abandoned.sendall(b"hello")
         await wait_until(lambda: waiting.getsockname()[1] in served_ports)  # It is older, so it is served last.
         assert len(served_ports) == 1
+
+
+async def test_connections_wait_in_the_listener_while_the_pool_is_busy():
+    served_ports, pool, may_finish = [], HandshakePool(core_count=1), threading.Event()
+    with contextlib.ExitStack() as resources:
+        resources.callback(may_finish.set)
+        listener = PacedListener("127.0.0.1", 0, lambda: Recorder(served_ports), pool)
+        resources.callback(listener.close)
+        while pool.spare_step_count:
+            pool.start_step(may_finish.wait)
+        clients = [resources.enter_context(socket.create_connection(("127.0.0.1", listener.port))) for _ in range(5)]
+        await wait_until(lambda: len(listener._queue) == 5)
+        await asyncio.sleep(0.05)
+        assert not served_ports
+        may_finish.set()
+        await wait_until(lambda: len(served_ports) == 5)
+        assert served_ports == [client.getsockname()[1] for client in reversed(clients)]

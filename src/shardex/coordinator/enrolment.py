@@ -9,7 +9,6 @@ from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, IssueAuditCertificate
 from shardex.registry.access import redeem_invitation
 from shardex.registry.records import PublisherRecord
 from shardex.registry.registry import Registry
-from shardex.tasks import ConcurrencyLimiter
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.certificates import CERTIFICATE_VALIDITY, Authority
@@ -18,9 +17,6 @@ from shardex.trust.revocation import Revocation, RevocationKind
 
 logger = logging.getLogger(__name__)
 
-MAX_CONCURRENT_ENROLMENT_COUNT = 8
-MAX_PENDING_ENROLMENT_COUNT = 512
-
 
 class EnrolmentService:
     def __init__(self, endpoint: Endpoint, registry: Registry, authority: Authority, authority_pem: str) -> None:
@@ -28,16 +24,13 @@ class EnrolmentService:
         self.issued_count = 0
         self._registry = registry
         self._authority = authority
-        # Anyone may request enrolment, and its store calls share a client with the lease poll.
-        self._limiter = ConcurrencyLimiter(MAX_CONCURRENT_ENROLMENT_COUNT, MAX_PENDING_ENROLMENT_COUNT, "enrolments")
         endpoint.on_request(Enrol, self._enrol_node, Role.ANONYMOUS)
         endpoint.on_request(RenewCertificate, self._renew_certificate, *ENROLLED_ROLES)
         endpoint.on_request(IssueAuditCertificate, self._issue_audit_certificate, Role.REPLICA)
 
     async def _enrol_node(self, connection: Connection, request: Enrol) -> IssuedCertificate:
         verify_signature(request.node_id, ENROLMENT_DOMAIN, request.secret.encode(), request.signature)
-        async with self._limiter.hold_slot():
-            role = await redeem_invitation(self._registry, request.secret, request.node_id)
+        role = await redeem_invitation(self._registry, request.secret, request.node_id)
         if role == Role.PUBLISHER:
             await self._registry.publishers.insert(request.node_id, PublisherRecord(time.time()))
         logger.info("enrolled %s %s from %s", role, request.node_id, connection.peer_host)

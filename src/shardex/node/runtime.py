@@ -28,6 +28,7 @@ from shardex.tasks import retry_until_available, run_periodically, run_together,
 from shardex.transport.allowance import MAX_REVOKED_INCOMPLETE_BYTES
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
+from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.messages import NodeAddress, Request, ResponseT
 from shardex.trust.identity import ORIGIN_ROLES, SERVICE_ROLES, Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -227,7 +228,7 @@ class Node:
             self.metrics.add_labelled_counter(name, description, ("operation", "prefix"), counts)
         await retry_until_available(lambda: require_complete_restore(self.store))
         await retry_until_available(lambda: upgrade_store(self.store))
-        self.registry = Registry(self.store)
+        self.registry = Registry(self.store, has_members=self.config.role != Role.REPLICA)
         await retry_until_available(self.registry.refresh)
         self._start_task(self.registry.run())
 
@@ -235,7 +236,8 @@ class Node:
         config = self.config
         is_coordinator = config.role == Role.COORDINATOR
         host = config.get_advertised_host()
-        port = await self.endpoint.listen(config.listen_host, config.listen_port, allow_anonymous=is_coordinator)
+        pool = HandshakePool(config.get_core_count()) if is_coordinator else None
+        port = await self.endpoint.listen(config.listen_host, config.listen_port, is_coordinator, pool)
         self.address = NodeAddress(self.node_id, host, port)
         if not is_coordinator:
             swarm_port = await self.swarm.listen(config.listen_host, self.address, config.swarm_port)

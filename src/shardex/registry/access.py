@@ -78,8 +78,9 @@ async def redeem_invitation(registry: Registry, secret: str, node_id: str) -> Ro
         return replace(record, node_id=node_id)
 
     digest = compute_secret_digest(secret)
-    if (record := await registry.invitations.update(digest, bind_invitation)) and record.credit:
-        await registry.starting_credits.put(node_id, StartingCreditRecord(digest, record.credit))
+    if (record := await registry.batched_invitations.update(digest, bind_invitation)) and record.credit:
+        starting_credit = StartingCreditRecord(digest, record.credit)
+        await registry.batched_starting_credits.update(node_id, lambda _: starting_credit)
     return role
 
 

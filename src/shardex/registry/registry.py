@@ -35,6 +35,7 @@ from shardex.registry.records import (
 )
 from shardex.store.blob import get_blob, put_blob
 from shardex.store.interface import Store
+from shardex.store.row_batcher import RowBatcher
 from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
 from shardex.tasks import retry_until_available
 from shardex.trust.identity import Role
@@ -52,9 +53,12 @@ def create_dispute_table(store: Store) -> Table[DisputeRecord]:
 
 
 class Registry:
-    """Methods named `get_*`, `list_*` and `is_*` read the mirrors, which `refresh` and `run` update."""
+    """Methods named `get_*`, `list_*` and `is_*` read the mirrors, which `refresh` and `run` update.
 
-    def __init__(self, store: Store) -> None:
+    Unless it `has_members`, those leave out `members` and `partitions`, which have most of the registry's writes.
+    """
+
+    def __init__(self, store: Store, has_members: bool = True) -> None:
         self.store = store
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
         self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
@@ -79,14 +83,16 @@ class Registry:
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.
         self.invitations = Table(store, "invitations", InvitationRecord)  # By digest. Not mirrored.
         self.starting_credits = Table(store, "starting_credits", StartingCreditRecord)  # By member ID. Not mirrored.
+        self.batched_invitations = RowBatcher(self.invitations)  # Thousands of members may join at once.
+        self.batched_starting_credits = RowBatcher(self.starting_credits)
         self.model_commands = CommandOrder(store, "model_commands")  # By name.
         self.api_key_commands = CommandOrder(store, "api_key_commands")  # By member ID.
+        member_tables: list[Table[Any]] = [self.partitions, self.members]
         self.mirrored_tables: list[Table[Any]] = [
             self.models,
             self.manifests,
-            self.partitions,
+            *(member_tables if has_members else ()),
             self.outages,
-            self.members,
             self.services,
             self.declined_blocks,
             self.holdings,

@@ -10,6 +10,7 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.transport.allowance import MessageAllowance
 from shardex.transport.connection import Connection
 from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.observation import Observer
 from shardex.transport.paced_listener import PacedListener
 from shardex.transport.sockets import connect_socket
@@ -47,11 +48,13 @@ class Endpoint(Dispatcher):
         sibling._contexts = self._contexts
         return sibling
 
-    async def listen(self, host: str, port: int, allow_anonymous: bool = False) -> int:
+    async def listen(
+        self, host: str, port: int, allow_anonymous: bool = False, pool: HandshakePool | None = None
+    ) -> int:
         """Accept connections, and return the port; `port` 0 selects a free one."""
-        factory = functools.partial(self._accept_connection, allow_anonymous)
+        factory = functools.partial(self._accept_connection, allow_anonymous, pool)
         try:
-            server = PacedListener(host, port, factory)
+            server = PacedListener(host, port, factory, pool)
         except OSError as error:
             raise UnavailableError(f"cannot listen on {host}:{port}: {error}") from None
         self._servers.append(server)
@@ -102,9 +105,9 @@ class Endpoint(Dispatcher):
             connection.flush()
             connection.close()
 
-    def _accept_connection(self, allow_anonymous: bool) -> Connection:
+    def _accept_connection(self, allow_anonymous: bool, pool: HandshakePool | None) -> Connection:
         connection = self._create_connection(True, allow_anonymous)
-        connection.observer = self.observer
+        connection.observer, connection.handshake_pool = self.observer, pool
         return connection
 
     def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:

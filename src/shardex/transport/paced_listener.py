@@ -11,6 +11,7 @@ import socket
 import sys
 from collections.abc import Callable
 
+from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.listener import Listener
 
 HANDSHAKES_PER_ITERATION = 2
@@ -28,27 +29,42 @@ def _is_abandoned(connection: socket.socket) -> bool:
 
 
 class PacedListener(Listener):
-    """Serves the newest connection first: under overload, that is the one whose client will still be waiting."""
+    """Serves the newest connection first: under overload, that is the one whose client will still be waiting.
 
-    def __init__(self, host: str, port: int, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+    If the protocols use `pool`, connections wait here while its threads are busy.
+    """
+
+    def __init__(
+        self, host: str, port: int, create_protocol: Callable[[], asyncio.Protocol], pool: HandshakePool | None = None
+    ) -> None:
         super().__init__(host, port, create_protocol, None)
         self._queue: collections.deque[tuple[float, asyncio.Future[bool]]] = collections.deque()
+        self._pool = pool
+        self._is_admission_scheduled = False
+        if pool:
+            pool.on_step_end = self._schedule_admission
 
     async def _start_protocol(self, connection: socket.socket) -> None:
-        if not self._queue:
-            self._loop.call_soon(self._admit_connections)
         is_admitted: asyncio.Future[bool] = self._loop.create_future()
         self._queue.append((self._loop.time(), is_admitted))
+        self._schedule_admission()
         if await asyncio.shield(is_admitted) and not self._is_closed and not _is_abandoned(connection):
             await super()._start_protocol(connection)
         else:
             connection.close()
 
+    def _schedule_admission(self) -> None:
+        if self._queue and not self._is_admission_scheduled:
+            self._is_admission_scheduled = True
+            self._loop.call_soon(self._admit_connections)
+
     def _admit_connections(self) -> None:
+        self._is_admission_scheduled = False
         queue, oldest_s = self._queue, self._loop.time() - MAX_QUEUE_TIME_S
         while queue and (len(queue) > MAX_QUEUED_COUNT or queue[0][0] < oldest_s):
             queue.popleft()[1].set_result(False)
-        for _ in range(min(len(queue), HANDSHAKES_PER_ITERATION)):
+        spare_count = self._pool.spare_step_count if self._pool else HANDSHAKES_PER_ITERATION
+        for _ in range(min(len(queue), spare_count)):
             queue.pop()[1].set_result(True)
-        if queue:
-            self._loop.call_soon(self._admit_connections)
+        if spare_count > 0:
+            self._schedule_admission()

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple, cast
 
 from shardex.errors import ShardexError, UnavailableError
+from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.observation import OBSERVATION_REQUEST, Observer
 from shardex.trust.identity import Role
 
@@ -21,6 +22,7 @@ PREVIOUS_PROTOCOLS = ("shardex/3", "shardex/2", "shardex/1")  # Accepted only to
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
 _SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES
+_MAX_DEFERRED_SIZE_BYTES = 1 << 20  # Received while a handshake's step runs in a thread.
 _TCPI_MIN_RTT_OFFSET = 148  # In Linux's `struct tcp_info`; microseconds, or all ones before the first sample.
 
 
@@ -64,6 +66,7 @@ class TlsStream(asyncio.Protocol):
         self.peer_host = ""
         self.dialled_address = "", 0  # The host, which may be a name, and the port; only if this node dialled them.
         self.observer: Observer | None = None  # Only until the first bytes arrive at a listener.
+        self.handshake_pool: HandshakePool | None = None  # Without one, the handshake runs on the event loop.
         self.is_closed = False
         self._is_peer_outdated = False
         self._peer_issuer: object = None  # `getpeercert` raises ValueError once the peer has sent an alert.
@@ -73,6 +76,8 @@ class TlsStream(asyncio.Protocol):
         self.is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER  # The peer dialled this node.
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=self.is_server)
         self._handshake_timer: asyncio.TimerHandle | None = None
+        # Not None while a thread uses `_tls` and its BIOs: the ciphertext that has arrived meanwhile.
+        self._deferred_ciphertext: bytearray | None = None
 
     def close(self, reason: str = "closed locally") -> None:
         """Close the stream and discard unsent data."""
@@ -129,6 +134,9 @@ class TlsStream(asyncio.Protocol):
                 if address := self._transport.get_extra_info("peername"):
                     self._transport.write(observer.create_answer(*address[:2]))
                 return
+        if self._handshake_timer and self.handshake_pool:
+            self._defer_handshake(self.handshake_pool, ciphertext)
+            return
         self._incoming.write(ciphertext)
         try:
             if self._handshake_timer:
@@ -140,6 +148,26 @@ class TlsStream(asyncio.Protocol):
                 self._handle_plaintext(plaintext)
         except ssl.SSLWantReadError:
             pass
+
+    def _defer_handshake(self, pool: HandshakePool, ciphertext: bytes | memoryview) -> None:
+        if self._deferred_ciphertext is not None:
+            self._deferred_ciphertext += ciphertext
+            if len(self._deferred_ciphertext) > _MAX_DEFERRED_SIZE_BYTES:
+                self.close(f"the peer sent over {_MAX_DEFERRED_SIZE_BYTES} bytes during the handshake")
+        elif ciphertext and not self.is_closed:
+            self._incoming.write(ciphertext)
+            self._deferred_ciphertext = bytearray()
+            pool.start_step(self._tls.do_handshake).add_done_callback(self._end_handshake_step)
+
+    def _end_handshake_step(self, step: asyncio.Future[None]) -> None:
+        ciphertext, self._deferred_ciphertext, error = self._deferred_ciphertext or b"", None, step.exception()
+        self._send_ciphertext()
+        if error is None:
+            self.handshake_pool = None  # A further `do_handshake` returns at once.
+        elif not isinstance(error, ssl.SSLWantReadError):
+            self.close(str(error))
+        if not self.is_closed:
+            self.data_received(bytes(ciphertext))
 
     def _continue_handshake(self, timer: asyncio.TimerHandle) -> None:
         try:
