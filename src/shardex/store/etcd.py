@@ -5,7 +5,8 @@ therefore reach etcd several times, late and in any order. To apply it at most o
 revision of a sequence key that only this client writes, and the copy that runs records its outcome in that key.
 An answer with a value that fails its checksum counts as that node's failure. No checksum covers a revision, and each
 node evaluates conditions on its own disk, so a read, a watched write, an export and a transaction's outcome each count
-only once two nodes agree.
+only once two nodes agree. That takes up to three round trips, each of which waits for several fsyncs on a slow disk,
+so each has its own timeout.
 """
 
 import asyncio
@@ -96,6 +97,19 @@ class _Sequence:
     revision: int = 0
 
 
+class _Deadline:
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
+        self.renew()
+
+    def renew(self) -> None:
+        self._expiry_s = asyncio.get_running_loop().time() + self._timeout_s
+
+    @property
+    def remaining_s(self) -> float:
+        return self._expiry_s - asyncio.get_running_loop().time()
+
+
 class EtcdStore:
     """Implements Store. A client that `is_quota_exempt` can still write to a full store, as freeing space requires."""
 
@@ -120,7 +134,7 @@ class EtcdStore:
         await self._wait_for_turn(self._read_slots.acquire())
         try:
             # etcd orders a transaction as a linearizable read only if it has a range.
-            return await self._read_confirmed(selectors or [Selector("")], self._get_deadline_s())
+            return await self._read_confirmed(selectors or [Selector("")])
         finally:
             self._read_slots.release()
 
@@ -133,7 +147,7 @@ class EtcdStore:
         operations += [rpc.RequestOp(request_delete_range={"key": key.encode()}) for key in deletes]
         sequence = await self._wait_for_turn(self._idle_sequences.get())
         try:
-            return await self._transact_once(sequence, comparisons, operations, self._get_deadline_s())
+            return await self._transact_once(sequence, comparisons, operations)
         finally:
             self._idle_sequences.put_nowait(sequence)
 
@@ -189,28 +203,31 @@ class EtcdStore:
         except TimeoutError:
             raise UnavailableError(f"store call was queued for {self._timeout_s} s behind earlier calls") from None
 
-    async def _read_confirmed(self, selectors: Sequence[Selector], deadline_s: float) -> Snapshot:
+    async def _read_confirmed(self, selectors: Sequence[Selector]) -> Snapshot:
         """Return entries that two nodes hold at the later of their current revisions.
 
         A damaged node may have missed a write, so the earlier revision could be stale on both.
         """
         snapshots: dict[int, Snapshot] = {}  # By node index, the latest answer last.
+        deadline, loop = _Deadline(self._timeout_s), asyncio.get_running_loop()
 
         async def read_and_compare(index: int, timeout_s: float) -> tuple[int, Snapshot] | str:
             if snapshots.keys() == {index}:
                 is_sole_voter = await self._is_sole_voter(index, timeout_s)
                 return (index, snapshots[index]) if is_sole_voter else "no second node confirms"
+            started_at_s = loop.time()
             snapshot = await self._read_node(index, selectors, 0, timeout_s)
             if isinstance(snapshot, str):
                 return snapshot
-            snapshots.pop(index, None)
+            if snapshots.pop(index, None) is None:  # A node's first answer is progress.
+                deadline.renew()
             other_answers, snapshots[index] = list(snapshots.items()), snapshot
             if not other_answers:
                 was_sole_voter = index == self._preferred_index == self._confirming_index
                 if len(self._stubs) == 1 or (was_sole_voter and await self._is_sole_voter(index, timeout_s)):
                     return index, snapshot
                 # The next node's attempt compares. If it lags, this error starts the third node's.
-                await asyncio.sleep(max(_MIN_READ_LAG_S, timeout_s - (deadline_s - asyncio.get_running_loop().time())))
+                await asyncio.sleep(max(_MIN_READ_LAG_S, loop.time() - started_at_s))
                 return "no second node confirms"
             for other_answer in reversed(other_answers):
                 if confirmed := await self._compare_answers([other_answer, (index, snapshot)], selectors, timeout_s):
@@ -220,7 +237,7 @@ class EtcdStore:
         pair = self._preferred_index, self._confirming_index
         first_index = pair[0] if (pair[0] + 1) % len(self._stubs) == pair[1] else pair[1]  # The other follows it.
         index, (other_index, snapshot) = await self._call_any_node(
-            read_and_compare, first_index, deadline_s, min(2, len(self._stubs))
+            read_and_compare, first_index, deadline, min(2, len(self._stubs))
         )
         pair = (index, other_index) if index == self._preferred_index else (other_index, index)
         self._preferred_index, self._confirming_index = pair
@@ -261,12 +278,10 @@ class EtcdStore:
         }
         return Snapshot(revision or response.header.revision, entries)
 
-    async def _transact_once(
-        self, sequence: _Sequence, comparisons: list[Any], operations: list[Any], deadline_s: float
-    ) -> int | None:
+    async def _transact_once(self, sequence: _Sequence, comparisons: list[Any], operations: list[Any]) -> int | None:
         if self._has_failed_confirmation:
             # Unconfirmed writes still apply. As heartbeats, they would keep a stalled caller from being replaced.
-            await self._confirm_outcome(SEQUENCE_KEY_PREFIX, {}, deadline_s)  # That key is absent on every node.
+            await self._confirm_outcome(SEQUENCE_KEY_PREFIX, {})  # That key is absent on every node.
             self._has_failed_confirmation = False
         call_id = os.urandom(8)
         transaction = rpc.TxnRequest(
@@ -280,7 +295,7 @@ class EtcdStore:
                 success=[rpc.RequestOp(request_txn=transaction), *self._quota_operations],
                 failure=[rpc.RequestOp(request_range={"key": sequence.key})],
             )
-            index, response = await self._send(request, deadline_s)
+            index, response = await self._send(request)
             if response.succeeded:
                 suffix = _APPLIED if response.responses[0].response_txn.succeeded else _REFUSED
                 outcome = Entry(call_id + suffix, response.header.revision)
@@ -288,7 +303,7 @@ class EtcdStore:
                 outcome = _decode_outcome(response)
             if outcome.value.startswith(call_id) and len(self._stubs) > 1:
                 try:
-                    outcome = await self._confirm_outcome(sequence.key, {index: outcome}, deadline_s)
+                    outcome = await self._confirm_outcome(sequence.key, {index: outcome})
                 except (UnavailableError, asyncio.CancelledError):
                     self._has_failed_confirmation = True
                     raise
@@ -296,7 +311,7 @@ class EtcdStore:
             if outcome.value.startswith(call_id):
                 return outcome.revision if outcome.value == call_id + _APPLIED else None
 
-    async def _confirm_outcome(self, sequence_key: bytes, outcomes: dict[int, Entry], deadline_s: float) -> Entry:
+    async def _confirm_outcome(self, sequence_key: bytes, outcomes: dict[int, Entry]) -> Entry:
         """Return the entry of `sequence_key` on which two nodes agree. `outcomes` has those known, by node index."""
         request = rpc.TxnRequest(success=[rpc.RequestOp(request_range={"key": sequence_key})])
 
@@ -306,8 +321,9 @@ class EtcdStore:
             response = await self._call_node(index, request, timeout_s)
             return response if isinstance(response, str) else _decode_outcome(response)
 
+        deadline = _Deadline(self._timeout_s)
         while len(outcomes) < len(self._stubs):
-            index, outcome = await self._call_any_node(read_outcome, self._confirming_index, deadline_s)
+            index, outcome = await self._call_any_node(read_outcome, self._confirming_index, deadline)
             self._confirming_index = index
             if outcome in outcomes.values():
                 if len(outcomes) > 1:  # The caller's next read must not go to the node that differs.
@@ -325,10 +341,12 @@ class EtcdStore:
             return len((await stub.MemberList(rpc.MemberListRequest(), timeout=timeout_s)).members) == 1
         return False
 
-    async def _send(self, request: Any, deadline_s: float) -> tuple[int, Any]:
+    async def _send(self, request: Any) -> tuple[int, Any]:
         """Return the index of the first node that responds, and its response."""
         self._preferred_index, response = await self._call_any_node(
-            lambda index, timeout_s: self._call_node(index, request, timeout_s), self._preferred_index, deadline_s
+            lambda index, timeout_s: self._call_node(index, request, timeout_s),
+            self._preferred_index,
+            _Deadline(self._timeout_s),
         )
         return self._preferred_index, response
 
@@ -336,19 +354,19 @@ class EtcdStore:
         self,
         call: Callable[[int, float], Coroutine[Any, Any, Any]],
         index: int,
-        deadline_s: float,
+        deadline: _Deadline,
         min_attempt_count: int = 1,
     ) -> tuple[int, Any]:
         """Run `call(index, timeout_s)` on each node in turn, from `index`, until one returns no error text.
 
         At least `min_attempt_count` calls run at once.
         """
-        loop = asyncio.get_running_loop()
         attempts: dict[asyncio.Task[Any], int] = {}
         error_count, last_error = 0, "timed out"
         try:
-            while (remaining_s := deadline_s - loop.time()) > 0:
-                attempts[asyncio.create_task(call(index, remaining_s))] = index
+            while (remaining_s := deadline.remaining_s) > 0:
+                # The deadline may be renewed, and its expiry cancels the call.
+                attempts[asyncio.create_task(call(index, remaining_s + self._timeout_s))] = index
                 index = (index + 1) % len(self._stubs)
                 if len(attempts) < min_attempt_count:
                     continue
@@ -398,9 +416,6 @@ class EtcdStore:
             self._legacy = checksums.decode_legacy_checksums(identity.kvs)
         for pair in pairs:
             verify_pair(pair, self._legacy)
-
-    def _get_deadline_s(self) -> float:
-        return asyncio.get_running_loop().time() + self._timeout_s
 
 
 async def _watch_node(channel: Any, requests: list[Any]) -> NodeWatch:

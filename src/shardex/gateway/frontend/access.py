@@ -47,7 +47,7 @@ class KeyMirrorAge:
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
         self._confirmed_at_s = -math.inf
-        self._shared_confirmation = SharedQuery(self.confirm_keys)
+        self._shared_confirmation = SharedQuery(self._refresh_keys)
 
     @property
     def is_expired(self) -> bool:
@@ -56,16 +56,20 @@ class KeyMirrorAge:
     async def authenticate_new_key(self, request: web.Request) -> ApiKeyRecord:
         """For a key that the mirror lacks, because it may have been created a moment ago."""
         if get_api_key(request) is not None:
-            await self._shared_confirmation.get_result()
+            await self.confirm_keys()
         return authenticate_request(self._registry, request)
 
     async def confirm_keys(self) -> None:
-        started_at_s = get_monotonic_s()
+        """A confirmation that outlasts this call still counts, so a slow store does not expire the mirror."""
         try:
             async with asyncio.timeout(KEY_CONFIRMATION_TIMEOUT_S):
-                await self._registry.api_keys.refresh()
+                await self._shared_confirmation.get_result()
         except (TimeoutError, UnavailableError):
             raise UnavailableError("the store is unavailable, so this gateway cannot confirm API keys") from None
+
+    async def _refresh_keys(self) -> None:
+        started_at_s = get_monotonic_s()
+        await self._registry.api_keys.refresh()
         self._confirmed_at_s = max(self._confirmed_at_s, started_at_s)
 
 
