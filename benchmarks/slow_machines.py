@@ -2,7 +2,8 @@
 
 Example: python -m benchmarks.slow_machines calm tenants kill pause slow stall
 
-Each seed is one scheduler with two models of six blocks, the `full` workload, and 40 ms round trips. A machine whose
+Each seed is one model of six blocks, with the `full` workload and 40 ms round trips. One scheduler has all of its
+partitions under different names, and they are chosen as a front end chooses schedulers. A machine whose
 other tenants take a share `s` of its time computes `1 - s` times as fast, and wakes a member after `2 ms + 0.2 s x s^2`
 on average, which is fitted to journal/slow-machines.md.
 
@@ -34,7 +35,10 @@ from shardex.chain.hop_times import HopTimes
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import JobProgress, OpenLink, Ping
 from shardex.errors import UnavailableError
-from shardex.gateway.request import GenerationRequest
+from shardex.gateway.frontend.continuation import RETRY_DELAY_S
+from shardex.gateway.frontend.dispatch import rank_schedulers
+from shardex.gateway.frontend.weights import compute_weights
+from shardex.gateway.request import Continuation, GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import HOP_OVERHEAD_S, CostModel, Deadlines
 from shardex.gateway.scheduler.committed import Model
@@ -55,7 +59,6 @@ from tests.accounting.simulation import VirtualLoop
 DEADLINES = Deadlines()
 MACHINE_COUNT = 13
 SIX_BLOCK_STANDIN_INDEX = 2
-LOADED_COUNT = 5  # Holders and standbys of a block.
 WARM_UP_S = 60.0
 MEAN_BURST_DURATION_S = 15.0
 PROMPT_PASS_ROW_COUNT = 512
@@ -210,7 +213,9 @@ class World:
         hop_s = self.costs.compute_prompt_cost(1450).hop_s * 1155 / 1450 + 211 * self.costs.compute_step_s(1320)
         self.slowdown = KERNEL_S / (layout.block_count * hop_s)
         self.gateway_machine, *self.machines = (Machine(options.stolen_share) for _ in range(1 + MACHINE_COUNT))
-        self.models = [Model(types.SimpleNamespace(manifest_id=name), layout) for name in "ab"]
+        self.models = [
+            Model(types.SimpleNamespace(manifest_id=name), layout) for name in map(str, range(options.partition_count))
+        ]
         self.directory = self._create_directory(layout.block_count)
         self.admission, self.router = (
             AdmissionControl(DEADLINES),
@@ -225,7 +230,7 @@ class World:
         self._events, self._sequence, self._timer, self._outbox = [], itertools.count(), None, {}
 
     def _create_directory(self, block_count):
-        keys = list(itertools.product("ab", range(block_count)))
+        keys = list(itertools.product([model.manifest.manifest_id for model in self.models], range(block_count)))
         holders = {
             key: [
                 SimulatedMember(self, f"{key}{index}", key, random.choice(self.machines))
@@ -234,10 +239,11 @@ class World:
             for key in keys
         }
         members = {member.member_id: member for member in itertools.chain(*holders.values())}
+        loaded_count = self.options.chain_count + self.options.standby_count
         loaders = {key: list(each) for key, each in holders.items()}
         for member in random.sample(list(members.values()), len(members)):
             other_keys = [key for key in keys if key[0] != member.chain_block[0]]
-            if len(loaders[key := min(other_keys, key=lambda key: len(loaders[key]))]) < LOADED_COUNT:
+            if len(loaders[key := min(other_keys, key=lambda key: len(loaders[key]))]) < loaded_count:
                 loaders[key].append(member)
                 member.usable_blocks.add(key)
         return types.SimpleNamespace(
@@ -245,6 +251,7 @@ class World:
             holders=holders,
             loaders=loaders,
             get_member=members.get,
+            has_other_scheduler=lambda _: len(self.models) > 1,
             find_way=lambda _, second: second.address,
             introducer=types.SimpleNamespace(revision=0),
         )
@@ -328,43 +335,62 @@ class World:
                 self.directory.handle_loss(member)
 
     async def run_request(self, arrival, is_measured, result):
-        """Follow `Generation`. `result` has the request's outcome, and the deadline of its next token."""
-        model, arrived_at_s, token_ids = self.models[arrival.model_index], self.loop.time(), []
-        prompt_ids, account_id = [0] * arrival.prompt_tokens, f"{int(500 ** random.random())}"
-        request = GenerationRequest(object(), account_id, model.manifest, prompt_ids, arrival.output_tokens, Sampling())
-        network_s = (model.layout.block_count + 1) * self.options.round_trip_s / 2
+        """Follow the front end. `result` has the request's outcome, and the deadline of its next token."""
+        arrived_at_s, token_ids, account_id = self.loop.time(), [], f"{int(500 ** random.random())}"
+        network_s = (self.costs.block_count + 1) * self.options.round_trip_s / 2
         result.deadline_s = arrived_at_s + DEADLINES.first_token_s + network_s
 
-        def handle_token(attempt, token_id):
-            self.admission.record_token(job, attempt.issued_at_s)
+        def release_token():
             if self.loop.time() > result.deadline_s and not result.miss:
                 result.miss = "late" if token_ids else "late first token"
             result.deadline_s += DEADLINES.token_interval_s + network_s
-            token_ids.append(token_id)
+            token_ids.append(0)
+
+        while True:
+            step_shares = collections.defaultdict(float, self.admission.planner.step_shares)
+            chain_counts = {model.manifest.manifest_id: 1 for model in self.models}
+            weights = compute_weights(chain_counts, {key: step_shares[key] for key in chain_counts})
+            for model in (self.models[int(key)] for key in rank_schedulers(weights, None)):
+                arguments = model.manifest, [0] * arrival.prompt_tokens, arrival.output_tokens, Sampling()
+                continuation = Continuation("", token_ids, 0, 0, []) if token_ids else None
+                request = GenerationRequest(
+                    object(), account_id, *arguments, continuation=continuation, arrived_at_s=arrived_at_s
+                )
+                with contextlib.suppress(UnavailableError):
+                    await self._generate(model, request, token_ids, release_token)
+                    if is_measured and len(token_ids) > 50:
+                        self.token_intervals_s.append((self.loop.time() - arrived_at_s) / len(token_ids))
+                    result.deadline_s = math.inf
+                    return
+            if not token_ids:
+                result.miss = "refused"
+                return
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _generate(self, model, request, token_ids, release_token):
+        """Follow `Generation`."""
+
+        def handle_token(attempt, _):
+            self.admission.record_token(job, attempt.issued_at_s)
+            release_token()
             return len(token_ids) < request.max_tokens
 
+        self.admission.admit_request(request, model, 0, lambda job: self.chains.plan_route(job, None))
+        job, members, failure_count = self.admission.get_reservation(request), (), 0
         try:
-            with contextlib.ExitStack() as stack:
-                self.admission.admit_request(request, model, 0, lambda job: self.chains.plan_route(job, None))
-                stack.callback(self.admission.release_request, request)
-                job, members, failure_count = self.admission.get_reservation(request), (), 0
-                while len(token_ids) < request.max_tokens:
-                    if token_ids:
-                        await self.admission.wait_for_recomputation(job)
-                    attempt = await self.chains.start_attempt(
-                        model, request, token_ids, members, failure_count, handle_token
-                    )
-                    await attempt.ended
-                    self.chains.close_attempt(attempt, request, token_ids)
-                    members, failure_count = attempt.members, 0 if attempt.committed_count else failure_count + 1
-                    for member in members:
-                        member.lag.end_job(None)
-        except UnavailableError:
-            result.miss = "failed" if token_ids else "refused"
-        else:
-            if is_measured and len(token_ids) > 50:
-                self.token_intervals_s.append((self.loop.time() - arrived_at_s) / len(token_ids))
-        result.deadline_s = math.inf
+            while len(token_ids) < request.max_tokens:
+                if token_ids and members:
+                    await self.admission.wait_for_recomputation(job)
+                attempt = await self.chains.start_attempt(
+                    model, request, token_ids, members, failure_count, handle_token
+                )
+                await attempt.ended
+                self.chains.close_attempt(attempt, request, token_ids)
+                members, failure_count = attempt.members, 0 if attempt.committed_count else failure_count + 1
+                for member in members:
+                    member.lag.end_job(None)
+        finally:
+            self.admission.release_request(request)
 
     async def run_scenario(self, scenario, seed):
         block_counts = {model.manifest.manifest_id: model.layout.block_count for model in self.models}
@@ -381,8 +407,11 @@ class World:
             delay_s = WARM_UP_S + self.options.duration_s / 2
             self.loop.call_later(delay_s, self.inject_fault, scenario, random.Random(seed))
         services, started_at_s, results = list(map(start_task, tasks)), self.loop.time(), []
-        rate_per_s, duration_s = 2 * self.options.chain_count * self.options.rate, WARM_UP_S + self.options.duration_s
-        for arrival in generate_arrivals("full", rate_per_s, duration_s + 20, 2, 8192, seed):
+        rate_per_s, duration_s = (
+            len(self.models) * self.options.chain_count * self.options.rate,
+            WARM_UP_S + self.options.duration_s,
+        )
+        for arrival in generate_arrivals("full", rate_per_s, duration_s + 20, 1, 8192, seed):
             await asyncio.sleep(started_at_s + arrival.arrival_s - self.loop.time())
             result = types.SimpleNamespace(miss=None, deadline_s=math.inf)
             is_measured = WARM_UP_S <= arrival.arrival_s < duration_s
@@ -429,7 +458,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall"])
     parser.add_argument("--rate", type=float, default=2.0, help="Requests/s per chain; 2 is the co-op's target.")
-    parser.add_argument("--chain-count", type=int, default=3, help="Per model.")
+    parser.add_argument("--chain-count", type=int, default=1, help="Per partition.")
+    parser.add_argument("--partition-count", type=int, default=6)
+    parser.add_argument("--standby-count", type=int, default=1, help="Per block of a partition.")
     parser.add_argument("--duration-s", type=float, default=60.0)
     parser.add_argument("--round-trip-s", type=float, default=0.04)
     parser.add_argument("--token-s", type=float, default=0.00015, help="The gateway's CPU time per token.")

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from shardex.chain.layout import JobSize
-from shardex.errors import OverloadedError, UnavailableError
+from shardex.errors import NoRouteError, OverloadedError, UnavailableError
 from shardex.gateway.request import Continuation, GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
@@ -45,11 +45,12 @@ def create_mock_router(side_effect=None, linked_by_s=0.0):
     return router
 
 
-def create_chains(data_directory, router):
+def create_chains(data_directory, router, has_other_scheduler=False):
     auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
     auditor.replica_prober.unresponsive_ids = set()
     node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
-    return Chains(node, mock.Mock(), router, auditor, AdmissionControl(Deadlines()))
+    directory = mock.Mock(has_other_scheduler=lambda _: has_other_scheduler)
+    return Chains(node, directory, router, auditor, AdmissionControl(Deadlines()))
 
 
 def admit_request(chains, model, max_tokens=1):
@@ -102,6 +103,28 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
     assert durations_s == pytest.approx([1.7] + [0] * 19, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("error_type", "generated_ids", "has_other_scheduler", "expected_type", "expected_s"),
+    [
+        (NoRouteError, [2], False, NoRouteError, 10),
+        (NoRouteError, [2], True, NoRouteError, 0),
+        (NoRouteError, [], True, NoRouteError, 0),
+        (OverloadedError, [2], True, NoRouteError, 0.25),
+        (OverloadedError, [], True, OverloadedError, 0.25),
+    ],
+)
+@run_in_virtual_time
+async def test_request_without_a_route_leaves_for_another_scheduler(
+    model, tmp_path, error_type, generated_ids, has_other_scheduler, expected_type, expected_s
+):
+    chains = create_chains(tmp_path, create_mock_router(error_type("no member")), has_other_scheduler)
+    add_load(chains, model)
+    started_at_s = (loop := asyncio.get_running_loop()).time()
+    with pytest.raises(expected_type):
+        await start_attempt(chains, model, 10, generated_ids, create_members() if generated_ids else ())
+    assert loop.time() - started_at_s == pytest.approx(expected_s, abs=0.01)
 
 
 @pytest.fixture

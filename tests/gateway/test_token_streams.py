@@ -153,6 +153,7 @@ class Simulation:
         trust = mock.Mock(has_lease=True, is_service_revoked=lambda _: False, require=lambda _: None)
         node = mock.Mock(node_id="scheduler", trust=trust, **{"registry.get_manifest": lambda _: MANIFEST})
         engine = mock.Mock(generate=self._generate, is_changing_owner=lambda _: self.generator.random() < 0.5)
+        engine.admission.planner.step_shares = {}
         engine.create_request_id = map(str, itertools.count()).__next__
         engine.writer.process_id = b"process"
         self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, self, False, lambda: 0.02)

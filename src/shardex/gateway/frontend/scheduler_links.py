@@ -65,6 +65,7 @@ class SchedulerLink:
         self._heartbeat_time_s: float | None = None  # When the unanswered heartbeat was sent.
         self._lease_expiry_s = math.inf if is_local else -math.inf
         self._is_accepting = True
+        self._step_shares: dict[str, float] = {}  # As of the latest heartbeat.
         self._unacknowledged: dict[int, ChoiceSink] = {}  # By stream ID.
         self._is_acknowledgement_due = False
         self._stop_error: UnavailableError | None = None
@@ -75,6 +76,9 @@ class SchedulerLink:
     def is_answering(self) -> bool:
         is_connected = self._channel is not None and not self._channel.is_closed
         return is_connected and self._silent_count < SUSPECT_HEARTBEAT_COUNT
+
+    def get_step_share(self, manifest_id: str) -> float:
+        return (self._scheduler.get_step_shares() if self.is_local else self._step_shares).get(manifest_id, 0.0)
 
     def require_reachable(self, is_attaching: bool = False) -> None:
         """A scheduler that accepts no new stream still has its holds."""
@@ -226,6 +230,7 @@ class SchedulerLink:
             return
         self._renew_lease(self._heartbeat_time_s)
         self._heartbeat_time_s, self._is_accepting = None, reply.is_accepting
+        self._step_shares = reply.step_shares
         while self.unconfirmed_closes and self.unconfirmed_closes[0][0] < reply.sequence:
             self.unconfirmed_closes.popleft()
 

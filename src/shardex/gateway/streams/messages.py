@@ -238,6 +238,7 @@ class StreamAttached(StreamMessage):
 class HeartbeatReply(Message):
     sequence: int
     is_accepting: bool
+    step_shares: dict[str, float] = field(default_factory=dict)  # See `LocalScheduler.get_step_shares`.
 
 
 FrontendMessage = (

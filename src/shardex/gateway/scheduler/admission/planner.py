@@ -63,7 +63,6 @@ _CONGESTED_LOAD_SHARE = 0.3
 # One slow machine in 15 delays a third of all routes, which refusals would not relieve. Busy cores delay nearly all.
 _DELAYED_LOAD_SHARE = 0.75
 _MAX_PRESSURE_SPREAD = 2.0
-_REMOTE_PRESSURE_TOLERANCE = 1.4  # Few delays of remote routes are shared.
 _LOCAL_PRESSURE_FACTOR = 1.25  # Members that wait for the same cores as a gateway delay its requests before admission.
 _MIN_HEALTHY_ROUTE_SHARE = 1 / 3  # With fewer, the faults are probably those of an overload.
 _RESERVED_TOKEN_COUNT = 128  # A stream's cost is that of the middle of its next so many tokens.
@@ -91,11 +90,13 @@ class Planner:
         self.deadlines = deadlines
         self.limit = LoadLimit()
         self.reservations: dict[Reservation, None] = {}  # An ordered set.
-        self.routes: dict[tuple[object, ...], RouteLoad] = {}  # By manifest ID and members.
+        self.routes: dict[tuple[str, tuple[MemberState, ...]], RouteLoad] = {}  # By manifest ID and members.
         self.refusal_counts = Counter[RefusalCause]()
         self.suspension_counts = Counter[str]()  # The requests that wait for a member's memory, by manifest ID.
         self.mean_latency_s = 0.0  # Of recent decode steps.
         self.pressure = 0.0
+        # By manifest ID, the step time of the fastest route in use, divided by the token interval.
+        self.step_shares: dict[str, float] = {}
         self._costs: dict[str, CostModel] = {}  # By manifest ID.
         self._updated_at_s, self._refused_at_s = 0.0, -math.inf  # The second is that of a refusal by the limit.
         self._cycle_s = 0.0  # The sum of the paced routes' frame times.
@@ -311,17 +312,21 @@ class Planner:
         self._updated_at_s = now_s
         self._shared_fit.update_fit(elapsed_s)
         samples, cycle_s, latency_sum_s, stream_count = [], 0.0, 0.0, 0
+        step_shares: dict[str, float] = {}
         for key, route in list(self.routes.items()):
             route.update_measurements(now_s, elapsed_s)
             if now_s > route.used_at_s + _ROUTE_MEMORY_S:
                 del self.routes[key]
             elif route.prompts or route.streams:
+                manifest_id, share = key[0], route.compute_frame_s() / route.costs.token_interval_s
+                step_shares[manifest_id] = min(share, step_shares.get(manifest_id, share))
                 load = sum([job.load for job in (*route.prompts, *route.streams)])
                 is_healthy = all(member.is_healthy(now_s) for member in route.members)
                 samples.append(_Sample(route.pressure, load, is_healthy, route.is_remote))
                 cycle_s += 0.0 if route.costs.is_compute_bound else route.compute_frame_s()
                 latency_sum_s += len(route.streams) * (route.network_s + route.latency_s)
                 stream_count += len(route.streams)
+        self.step_shares = step_shares
         self._cycle_s, self.mean_latency_s = cycle_s, latency_sum_s / (stream_count or 1)
         self._shared_delay_s = _find_shared_delay_s(
             [each.step_delay_s for each in self.routes.values() if each.streams]
@@ -332,7 +337,7 @@ class Planner:
         self.limit.update_limit(self.pressure, elapsed_s, self.is_overloaded)
 
     def _get_route(self, job: Reservation, members: Sequence[MemberState], now_s: float) -> RouteLoad:
-        key = (job.manifest_id, *members)
+        key = job.manifest_id, tuple(members)
         if (route := self.routes.get(key)) is None:
             route = self.routes[key] = RouteLoad(members, job.costs, self._shared_fit, now_s)
             self._update_pacing(route)
@@ -409,7 +414,7 @@ def _find_shared_pressure(samples: list[_Sample]) -> float:
     samples.sort(reverse=True)
     lower_pressure = _find_pressure(samples, _DELAYED_LOAD_SHARE)
     if all(sample.is_remote for sample in samples):
-        return lower_pressure / _REMOTE_PRESSURE_TOLERANCE
+        return lower_pressure
     upper_pressure = _find_pressure(samples, _CONGESTED_LOAD_SHARE)
     return _LOCAL_PRESSURE_FACTOR * min(upper_pressure, _MAX_PRESSURE_SPREAD * lower_pressure)
 

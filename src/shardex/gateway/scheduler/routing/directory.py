@@ -16,6 +16,8 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError
 from shardex.gateway.scheduler.routing.failures import FailureHistory
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
+from shardex.manifest.schema import VerifiedManifest
+from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, DisputeRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
@@ -39,6 +41,7 @@ class Directory:
         self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection, suspension, conviction.
         self.introducer = Introducer(endpoint)
         self._registry = registry
+        self._coverage = Coverage(registry)
         self._trust = trust
         self._node_id = node_id
         self._moved_at_s: dict[BlockKey, float] = {}  # When a holder of each block last came or left.
@@ -67,6 +70,11 @@ class Directory:
         if not (first.connection and second.connection):
             return None
         return self.introducer.find_way(first.connection, first.address, second.connection, second.address)
+
+    def has_other_scheduler(self, manifest: VerifiedManifest) -> bool:
+        """Return whether another gateway has a whole chain of the model, which a front end would try next."""
+        counts, outages = self._coverage.count_chains(manifest), self._registry.outages.rows
+        return any(count and each != self._node_id and each not in outages for each, count in counts.items())
 
     def is_changing_owner(self, manifest_id: str, block_count: int) -> bool:
         """Return whether the model has left this scheduler, or some block's holders are moving and none has room."""

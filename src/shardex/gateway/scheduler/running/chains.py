@@ -13,7 +13,7 @@ from shardex.chain.messages import EndJob, FailureCause, JobFailed
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.errors import NoRouteError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import HOP_OVERHEAD_S
@@ -40,6 +40,7 @@ from shardex.trust.identity import Role
 
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5  # Longer if its first token would still be on time.
 ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
+SHARED_MODEL_ROUTE_TIMEOUT_S = 0.25  # For room in an audit window, if another scheduler has the model too.
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 IDLE_WINDOW_TIMEOUT_S = 30.0  # An idle gateway's requests wait this long for room in an audit window.
 MAX_FAILOVER_DELAY_S = 4.0  # New prompts may precede the recomputation of a stream that is this far ahead.
@@ -154,13 +155,18 @@ class Chains:
                     isinstance(error, OverloadedError) and not is_aborted() and self._can_await_checks(model)
                 )
                 can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
+                # Another scheduler is sooner than a new holder, unless this one's members keep the stream's caches.
+                can_leave = source is None and self._directory.has_other_scheduler(model.manifest)
+                may_wait = isinstance(error, OverloadedError) and now_s < started_at_s + SHARED_MODEL_ROUTE_TIMEOUT_S
                 if awaits_window and now_s < window_deadline_s:
                     if not generated_ids:
                         job.admitted_at_s = now_s  # It has waited for a replica, and not for its members.
-                elif now_s >= deadline_s:
+                elif now_s >= deadline_s or (can_leave and not may_wait):
                     planner.refusal_counts[RefusalCause.NO_ROUTE] += not is_failover
                     if not needs_larger_member:
                         self._route_timed_out_at_s[manifest_id] = now_s
+                    if can_leave and generated_ids:
+                        raise NoRouteError(str(error)) from None  # Its front end continues the stream.
                     raise
                 return None
             is_relayed = request.is_fully_verified or self._node.config.relay_all_edges

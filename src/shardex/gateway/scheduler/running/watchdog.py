@@ -172,7 +172,7 @@ class Watchdog:
             return
         awaits_silent_member = False
         for block_index, member in enumerate(attempt.members):
-            if member.is_unresponsive and self._router.has_alternative((job.manifest_id, block_index), attempt.members):
+            if member.is_unresponsive and self._can_replace(attempt, job, block_index):
                 if self._should_leave(job, member, now_s):
                     self.fail_attempt(attempt, FailoverCause.SILENT, f"member_id={member.member_id} does not answer")
                     return
@@ -189,6 +189,11 @@ class Watchdog:
             if min(waited_s, now_s - progress.active_at_s) > timeout_s:
                 self._diagnosed_attempts.add(attempt)
                 start_task(self._diagnose_attempt(attempt, job, progress))
+
+    def _can_replace(self, attempt: Attempt, job: Reservation, block_index: int) -> bool:
+        return self._router.has_alternative((job.manifest_id, block_index), attempt.members) or (
+            not attempt.ticket.is_retained and self._directory.has_other_scheduler(attempt.model.manifest)
+        )
 
     def _should_leave(self, job: Reservation, silent_member: MemberState, now_s: float) -> bool:
         """Only a job that a move would keep on time leaves before the margin. In an overload, none would be."""

@@ -83,7 +83,7 @@ class StreamServer(SchedulerStatus):
                     sink.acknowledge_tokens(written_count, sent_count, released_count)
         elif isinstance(message, messages.FrontendHeartbeat):
             is_accepting = self._node.trust.has_lease and not self._is_refusing_remote_streams
-            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting))
+            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting, self.get_step_shares()))
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
         elif isinstance(message, messages.FindHolds):
