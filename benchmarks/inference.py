@@ -48,12 +48,13 @@ def fetch_json(cluster, path):
 
 
 def count_events(cluster):
-    """Return the gateways' failovers and refusals so far, by metric name."""
+    """Return the gateways' failovers, refusals, and times of first tokens and hops so far, by metric name."""
     counts = collections.Counter()
     for url in cluster["api_urls"]:
         with urllib.request.urlopen(url + "/metrics") as response:
-            pattern = r"^shardex_((?:failovers|refusals)\w*)_total (\d+)"
-            counts.update({name: int(count) for name, count in re.findall(pattern, response.read().decode(), re.M)})
+            text = response.read().decode()
+            pattern = r"^shardex_((?:failovers|refusals|first_token|slow_first|hop_)\w*)_total (\S+)"
+            counts.update({name: round(float(value)) for name, value in re.findall(pattern, text, re.MULTILINE)})
     return counts
 
 
