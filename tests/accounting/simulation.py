@@ -203,7 +203,7 @@ class Cooperative:
         self.memory = MemoryStore()
         self.nodes = []
         self.hosts = {f"host-{index}": FaultyHost(directory / f"host-{index}") for index in range(4)}
-        self.addresses = {}  # By host ID. Without any, all hosts are on one machine.
+        self.services = {}  # By host ID. Without any, all hosts are on one machine.
         self.connect_operator()
 
     def connect_operator(self):
@@ -218,7 +218,7 @@ class Cooperative:
         return StoreClient(self.memory, self.generator)
 
     def create_archive_client(self):
-        return ArchiveClient(None, lambda: self.addresses, self.hosts)
+        return ArchiveClient(None, lambda: self.services, self.hosts)
 
     async def start_gateway(self, gateway_id):
         gateway = Gateway(self, gateway_id)

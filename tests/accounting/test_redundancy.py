@@ -11,16 +11,19 @@ from unittest import mock
 
 from shardex.accounting import archive_host, archiver, layout, log
 from shardex.accounting.service import SettlementMetrics
+from shardex.registry.records import ServiceRecord
 from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
 from tests.accounting.simulation import simulate
 from tests.accounting.test_archive import archive_requests, assert_requests_pending, count_copies
 from tests.ledger.builders import create_job
 
 
-def place_hosts(cooperative, machines):
+def place_hosts(cooperative, machines, sites=("",) * 4):
     """Put each host on the machine that the letter at its index in `machines` names."""
-    for host_id, machine in zip(cooperative.hosts, machines, strict=True):
-        cooperative.addresses[host_id] = NodeAddress(host_id, f"{machine}.example.org", 1)
+    for host_id, machine, site in zip(cooperative.hosts, machines, sites, strict=True):
+        address = NodeAddress(host_id, f"{machine}.example.org", 1)
+        cooperative.services[host_id] = ServiceRecord(Role.REPLICA, address, site=site)
     return list(cooperative.hosts.values())
 
 
@@ -44,6 +47,17 @@ def fail_reads(path):
 
         with mock.patch.object(archive_host, "open", open_file, create=True):
             yield
+
+
+@simulate
+async def test_archive_does_not_wait_for_a_site_and_gives_it_a_copy_when_it_returns(cooperative):
+    hosts = place_hosts(cooperative, "abcd", "xxxy")
+    hosts[3].is_down = True
+    await archive_requests(cooperative)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+    hosts[3].is_down = False
+    await asyncio.sleep(600)
+    assert list_names(hosts[3]) == list_names(hosts[0]) != set()
 
 
 @simulate

@@ -49,6 +49,21 @@ async def remote(registry, packed_model, gateway):
         yield remote
 
 
+@pytest.mark.parametrize(("remote_site", "expected_counts"), [("here", [8, 0]), ("there", [0, 8])])
+async def test_scheduler_at_another_site_comes_first(registry, packed_model, remote_site, expected_counts):
+    async with (
+        start_gateway(registry, packed_model, site="here") as frontend,
+        start_gateway(registry, packed_model, site=remote_site) as remote,
+        ApiClient([frontend.url], API_KEYS["alice"]) as client,
+    ):
+        for each in (frontend, remote):
+            await register_scheduler(each, packed_model.manifest)
+        await wait_for_link(frontend, remote)
+        for _ in range(8):
+            await client.post_json(PATH, BODY)
+        assert [len(each.engine.requests) for each in (frontend, remote)] == expected_counts
+
+
 async def test_request_is_served_by_the_live_scheduler_of_its_model(registry, packed_model, gateway, remote, client):
     await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
     for _ in range(8):

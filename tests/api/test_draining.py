@@ -6,6 +6,7 @@ import json
 
 import pytest
 
+from shardex.cluster.api_client import ApiError
 from shardex.gateway.frontend import draining, server
 from tests.api.harness import API_KEYS, MODEL_NAME, start_gateway
 from tests.support import wait_until
@@ -23,6 +24,7 @@ HEALTH_REQUEST = b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n"
         pytest.param(REQUEST[:-5], b"", 0.5, b"503", id="upload_outlasts_the_drain"),
         pytest.param(b"", REQUEST, 60, b"200", id="pooled_connection"),
         pytest.param(b"", HEALTH_REQUEST, 60, b"503", id="health_check"),
+        pytest.param(b"", HEALTH_REQUEST.replace(b"healthz", b"readyz"), 60, b"503", id="readiness_check"),
     ],
 )
 async def test_request_is_answered(
@@ -45,3 +47,11 @@ async def test_request_is_answered(
     assert b"Connection: close" in head
     writer.close()
     await stopping
+
+
+async def test_overloaded_gateway_is_alive_but_not_ready(gateway, client):
+    assert await client.get_json("/readyz") == {"status": "ok"}
+    gateway.api.loop_meter.lag_s = 2 * server.MAX_READY_LAG_S
+    with pytest.raises(ApiError, match="overloaded"):
+        await client.get_json("/readyz")
+    assert (await client.get_json("/healthz"))["status"] == "ok"

@@ -6,7 +6,7 @@ import contextlib
 from shardex.cluster.operator import Operator
 from shardex.cluster.processes import PortAllocator
 from shardex.coordinator.service import run_coordinator
-from shardex.gateway.heartbeat import send_heartbeats
+from shardex.gateway.heartbeat import LoopMeter, send_heartbeats
 from shardex.node.config import load_config
 from shardex.node.runtime import open_node
 from shardex.trust.identity import Role
@@ -30,7 +30,7 @@ class ControlPlane:
     async def start_node(self, name, role=Role.MEMBER):
         self.operator.provision_node(self.directory / name, role, {})
         if role == Role.GATEWAY:
-            return await self.run_node(name, lambda node: send_heartbeats(node, lambda: True))
+            return await self.run_node(name, lambda node: send_heartbeats(node, lambda: True, LoopMeter()))
         return await self.run_node(name)
 
     async def run_node(self, name, run_role=lambda _: asyncio.Event().wait()):

@@ -33,7 +33,7 @@ class Simulation:
         self.suspended_ids, self.unobtainable_names = set(), set()
         self.refusing_ids = set()
         self.gateway_ids, self.uses_screens = [f"gateway-{index}" for index in range(gateway_count)], uses_screens
-        self.partitions = {}
+        self.partitions, self.sites = {}, {}
         self.now_s = 0.0
         self.move_count = self.partition_change_count = 0
         self.replace_leader()
@@ -69,6 +69,7 @@ class Simulation:
                 self.uses_screens,
                 self.suspended_ids,
                 self.refusing_ids,
+                self.sites,
             )
             changes = self.planner.plan_round(state, self.now_s)
             self.partitions |= changes.new_partitions
@@ -421,6 +422,12 @@ def test_large_co_op_spreads_its_demand_over_all_gateways():
     totals = sum_scheduler_loads(simulation.partitions, loads, simulation.gateway_ids).values()
     assert max(totals) < 1.4 * statistics.mean(totals)
     assert {count for name in simulation.block_costs for count in simulation.count_chains(name)} <= {1, 2, 3, 4, 5}
+
+
+def test_partitions_of_a_model_are_at_two_sites():
+    simulation = Simulation([4], 32, gateway_count=5)
+    simulation.sites = dict(zip(simulation.gateway_ids, "aaaab", strict=True))
+    assert {simulation.sites[each] for each in list_scheduler_ids(simulation.run_for(20), "model-0")} == {"a", "b"}
 
 
 def create_spread_simulation():

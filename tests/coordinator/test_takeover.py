@@ -18,14 +18,14 @@ class Simulation:
         self.loads = {f"partition-{index}": load for index, load in enumerate(loads)}
         self.owners = {key: f"gateway-{index % gateway_count}" for index, key in enumerate(self.loads)}
         self.cut_off_ids, self.has_store, self.move_count = set(), True, 0
-        self.busy_ids = set()
+        self.busy_ids, self.lagging_ids, self.sites = set(), set(), {}
         self.run_for(5)
 
     def run_for(self, duration_s):
         for _ in range(round(duration_s / TICK_INTERVAL_S)):
             for gateway_id, state in self.heartbeats.items():
                 if state:
-                    self.tracker.record_heartbeat(gateway_id, state)
+                    self.tracker.record_heartbeat(gateway_id, state, 0.2 * (gateway_id in self.lagging_ids))
             if not self.has_store:
                 self.tracker.restart_timeouts()
             self.states = states = self.tracker.advance_tick(
@@ -33,7 +33,16 @@ class Simulation:
             )
             partitions = {key: PartitionRecord("model", owner_id) for key, owner_id in self.owners.items()}
             sizes, gateways = dict.fromkeys(partitions, 12), (states.up_ids, states.stable_ids, self.busy_ids)
-            state = AssignmentInput(partitions, sizes, self.loads, *gateways, states.outage_causes)
+            state = AssignmentInput(
+                partitions,
+                sizes,
+                self.loads,
+                *gateways,
+                states.outage_causes,
+                states.slow_ids,
+                states.lagging_ids,
+                self.sites,
+            )
             moves = self.assigner.plan_moves(state, self.tracker.now_s)
             if self.has_store:
                 self.owners |= moves
@@ -164,3 +173,36 @@ def test_imbalance_that_does_not_last_moves_no_partition():
     assert simulation.move_count == 0
     simulation.loads = even_loads | {key: 4.0}
     assert simulation.run_for(90).move_count > 0
+
+
+def test_partitions_of_a_lost_gateway_go_to_another_site():
+    simulation = Simulation(4, (1.0,) * 8)
+    simulation.sites = dict(zip(simulation.heartbeats, "aaab", strict=True))
+    simulation.kill_gateway("gateway-0")
+    assert simulation.run_for(1).count_partitions() == [0, 2, 2, 4]
+
+
+def test_gateway_with_part_of_a_core_loses_its_partitions_and_is_tried_ever_more_rarely():
+    simulation = Simulation()
+    simulation.lagging_ids = {"gateway-0"}
+    assert simulation.run_for(1.5).move_count == 0
+    assert simulation.run_for(1).count_partitions() == [0, 3, 3]
+    for _ in range(1800):  # It lags only while it schedules.
+        simulation.lagging_ids = {"gateway-0"} & set(simulation.owners.values())
+        simulation.run_for(1)
+    assert 2 < simulation.move_count <= 4 * 7
+    simulation.lagging_ids = set()
+    assert simulation.run_for(2000).count_partitions() == [2, 2, 2]
+
+
+def test_saturated_gateway_gives_up_its_excess_at_once():
+    simulation = Simulation(4, (1.0,) * 12)
+    simulation.loads["partition-0"] = 3.0
+    simulation.busy_ids = simulation.lagging_ids = {"gateway-0"}
+    assert sorted(simulation.run_for(3).count_partitions()) == [2, 3, 3, 4]
+
+
+def test_lag_of_most_gateways_moves_nothing():
+    simulation = Simulation()
+    simulation.lagging_ids = {"gateway-0", "gateway-1"}
+    assert simulation.run_for(60).move_count == 0

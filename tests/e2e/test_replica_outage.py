@@ -38,8 +38,8 @@ TIMEOUT_S = 200
 async def count_opened_checks(cluster):
     """Count the checks in the ledger's durable records, independently of the gateways' counters."""
     endpoint = Endpoint(NodeDirectory(Path(cluster.list_nodes(Role.GATEWAY)[0].data_dir)).load_credentials())
-    addresses = {service.address.node_id: service.address for service in cluster.registry.list_services(Role.REPLICA)}
-    history = History(cluster.registry.store, ArchiveClient(endpoint, lambda: addresses, {}))
+    services = {service.address.node_id: service for service in cluster.registry.list_services(Role.REPLICA)}
+    history = History(cluster.registry.store, ArchiveClient(endpoint, lambda: services, {}))
     check_count = 0
     try:
         for member in cluster.list_nodes(Role.MEMBER):

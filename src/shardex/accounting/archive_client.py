@@ -11,10 +11,11 @@ from typing import TypeVar
 from shardex.accounting.archive_host import ArchiveHost, WriteSegment
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
-from shardex.registry.machines import Machines, adds_machine, map_machines
+from shardex.registry.machines import Machine, Machines, map_machines, rate_spread
+from shardex.registry.records import ServiceRecord
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.messages import NodeAddress, Request
+from shardex.transport.messages import Request
 
 logger = logging.getLogger(__name__)
 ResponseT = TypeVar("ResponseT")
@@ -34,21 +35,21 @@ class ArchiveClient:
     def __init__(
         self,
         endpoint: Endpoint,
-        get_addresses: Callable[[], Mapping[str, NodeAddress]],
+        get_services: Callable[[], Mapping[str, ServiceRecord]],
         local_hosts: Mapping[str, ArchiveHost],
     ) -> None:
         self._endpoint = endpoint
-        self._get_addresses = get_addresses
+        self._get_services = get_services
         self._local_hosts = local_hosts
         self._connections: dict[str, Connection] = {}
         self._connect_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._unreachable_since_s: dict[str, float] = {}
 
     def list_host_ids(self) -> list[str]:
-        return sorted({*self._local_hosts, *self._get_addresses()})
+        return sorted({*self._local_hosts, *self._get_services()})
 
     def get_machines(self) -> Machines:
-        return dict.fromkeys(self._local_hosts, "") | map_machines(self._get_addresses().values())
+        return dict.fromkeys(self._local_hosts, Machine()) | map_machines(self._get_services().values())
 
     def is_reachable(self, host_id: str) -> bool:
         """Return False if the last call to the host failed."""
@@ -100,13 +101,13 @@ class ArchiveClient:
     ) -> list[str]:
         """Write a segment to `copy_count` random hosts of `host_ids`, if possible, and return those that have it.
 
-        A machine is preferred if it has no copy yet, neither from this call nor on one of `source_ids`.
+        A site, or else a machine, is preferred if it has no copy yet, from this call or on one of `source_ids`.
         """
         candidate_ids, machines = random.sample(host_ids, len(host_ids)), self.get_machines()
         selected_ids: list[str] = []
 
-        def rank_host(host_id: str) -> tuple[bool, bool]:
-            return self.is_reachable(host_id), adds_machine(host_id, [*source_ids, *selected_ids], machines)
+        def rank_host(host_id: str) -> tuple[bool, tuple[int, int]]:
+            return self.is_reachable(host_id), rate_spread([host_id, *source_ids, *selected_ids], machines)
 
         async def write_copy() -> None:
             while candidate_ids:
@@ -140,8 +141,8 @@ class ArchiveClient:
         async with self._connect_locks[host_id]:
             connection = self._connections.get(host_id)
             if connection is None or connection.is_closed:
-                if (address := self._get_addresses().get(host_id)) is None:
+                if (service := self._get_services().get(host_id)) is None:
                     raise UnavailableError(f"node_id={host_id} is not a registered coordinator or replica")
-                connection = await self._endpoint.connect(address.host, address.port, node_id=host_id)
+                connection = await self._endpoint.connect(service.address.host, service.address.port, node_id=host_id)
                 self._connections[host_id] = connection
             return connection

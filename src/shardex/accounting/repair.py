@@ -1,6 +1,7 @@
 """Keeps enough copies of every segment, and starts to restore them as soon as a host changes."""
 
 import asyncio
+import functools
 import logging
 import random
 from collections.abc import Mapping
@@ -15,7 +16,7 @@ from shardex.accounting.history import read_page
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger.encoding import encode_value
-from shardex.registry.machines import adds_machine, is_redundant, spans_machines
+from shardex.registry.machines import MIN_MACHINE_COUNT, is_redundant, rate_spread
 from shardex.store.interface import Selector, Store
 
 logger = logging.getLogger(__name__)
@@ -144,8 +145,10 @@ class Repairer:
         ]
         copy_count = max(MIN_COPY_COUNT, self._get_target_copy_count() - len(absent_ids)) - len(source_ids)
         candidate_ids = [host_id for host_id in names_by_host if host_id not in source_ids]
-        if copy_count <= 0 and not spans_machines(source_ids, machines := self._archive.get_machines()):
-            copy_count, candidate_ids = 1, [each for each in candidate_ids if adds_machine(each, source_ids, machines)]
+        if copy_count <= 0:  # One more, if it would be the first on a second machine or at a second site.
+            rate = functools.partial(rate_spread, machines=self._archive.get_machines(), max_count=MIN_MACHINE_COUNT)
+            copy_count, rating = 1, rate(source_ids)
+            candidate_ids = [each for each in candidate_ids if rate([each, *source_ids]) > rating]
         if not source_ids or copy_count <= 0 or not candidate_ids:
             return (*source_ids, *absent_ids)
         async with self._repair_slots:

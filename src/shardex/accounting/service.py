@@ -18,12 +18,12 @@ from shardex.accounting.payer_index import PayerIndex
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.repair import Repairer
 from shardex.accounting.settler import Settler
+from shardex.registry.records import ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.store.interface import Store
 from shardex.store.table import Table
 from shardex.tasks import retry_until_available, run_periodically, run_together
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
 SETTLEMENT_INTERVAL_S = 0.5
@@ -125,8 +125,8 @@ class Settlement:
 def create_archive_client(
     registry: Registry, endpoint: Endpoint, local_hosts: Mapping[str, ArchiveHost]
 ) -> ArchiveClient:
-    def get_addresses() -> dict[str, NodeAddress]:
+    def get_services() -> dict[str, ServiceRecord]:
         services = registry.services.rows
-        return {node_id: service.address for node_id, service in services.items() if service.role != Role.GATEWAY}
+        return {node_id: service for node_id, service in services.items() if service.role != Role.GATEWAY}
 
-    return ArchiveClient(endpoint, get_addresses, local_hosts)
+    return ArchiveClient(endpoint, get_services, local_hosts)

@@ -78,7 +78,7 @@ class RedundancyMonitor:
         manifests = [each for each in map(registry.get_manifest, registry.manifests.rows) if each]
         blob_ids, machines = registry.map_evidence_files(), map_replica_machines(registry)
         # If a coordinator is on another machine than the replicas, one disk is not the whole co-op.
-        hosts = map_machines(each.address for each in registry.services.rows.values() if each.role != Role.GATEWAY)
+        hosts = map_machines(each for each in registry.services.rows.values() if each.role != Role.GATEWAY)
         answers = await asyncio.gather(*map(self._fetch_holdings, machines))
         holdings = {key: answer.holdings for key, answer in zip(machines, answers, strict=True) if answer}
         self.unresponsive_ids.clear()

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import statistics
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -10,18 +11,35 @@ from shardex.clock import get_monotonic_s
 from shardex.node.messages import HEARTBEAT_INTERVAL_S, SchedulerHeartbeat, SchedulerState
 from shardex.node.runtime import Node
 
-CPU_SAMPLE_COUNT = 10
+SAMPLE_INTERVAL_S = 0.1
+WINDOW_DURATION_S = 3.0
 
 
-async def send_heartbeats(node: Node, is_ready: Callable[[], bool]) -> NoReturn:
+class LoopMeter:
+    """Measures the event loop over the last WINDOW_DURATION_S, whatever slows it: load, other processes or a quota."""
+
+    def __init__(self) -> None:
+        self.cpu_share = 0.0
+        self.lag_s = 0.0  # How late a timer fires. It is the median, so a single stall does not raise it.
+
+    async def run(self) -> NoReturn:
+        samples = collections.deque([(get_monotonic_s(), time.thread_time(), 0.0)])
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            now_s, cpu_s = get_monotonic_s(), time.thread_time()
+            samples.append((now_s, cpu_s, max(0.0, now_s - samples[-1][0] - SAMPLE_INTERVAL_S)))
+            while len(samples) > 3 and samples[1][0] < now_s - WINDOW_DURATION_S:
+                samples.popleft()
+            self.cpu_share = (cpu_s - samples[0][1]) / (now_s - samples[0][0])
+            self.lag_s = statistics.median_low(sample[2] for sample in samples)
+
+
+async def send_heartbeats(node: Node, is_ready: Callable[[], bool], meter: LoopMeter) -> NoReturn:
     """Run while the API accepts requests. A cancellation gives the partitions away, while open requests finish."""
-    samples = collections.deque([(get_monotonic_s() - HEARTBEAT_INTERVAL_S, time.thread_time())], CPU_SAMPLE_COUNT)
     try:
         while True:
-            samples.append((get_monotonic_s(), time.thread_time()))
-            elapsed_s, cpu_s = (last - first for first, last in zip(samples[0], samples[-1], strict=True))
             state = SchedulerState.READY if is_ready() else SchedulerState.UNREADY
-            _send_heartbeat(node, SchedulerHeartbeat(state, cpu_s / elapsed_s))
+            _send_heartbeat(node, SchedulerHeartbeat(state, meter.cpu_share, meter.lag_s))
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
     finally:
         _send_heartbeat(node, SchedulerHeartbeat(SchedulerState.STOPPING))

@@ -49,6 +49,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     listen_port: Port = 0  # 0 selects a free port.
     swarm_port: Port = 0  # Shard transfers use a second port.
     advertised_host: str = ""  # The host that peers dial; defaults to `listen_host`.
+    site: Annotated[str, Meta(max_length=253)] = ""  # Services only. Defaults to the advertised host.
     outbound_only: bool = False
     nat_traversal: bool = True  # Members and publishers only; see docs/networks.md.
     port_mapping: bool = True  # An `outbound_only` member behind NAT asks its router to forward two ports.

@@ -109,6 +109,7 @@ class SchedulerHeartbeat(Message):
 
     state: SchedulerState
     cpu_share: float = 0.0  # Of its event loop, over the last few seconds.
+    lag_s: float = 0.0  # Likewise: the median lateness of a timer.
 
 
 class SchedulerAssignment(Struct, array_like=True, frozen=True):

@@ -21,7 +21,7 @@ from shardex.node.messages import GetModelCommandId, ListReplicas, PublishManife
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
 from shardex.registry.commands import Command
-from shardex.registry.machines import is_redundant, map_machines
+from shardex.registry.machines import Machine, is_redundant
 from shardex.registry.replicas import REPLICAS_PER_BLOCK
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
@@ -143,7 +143,7 @@ class _Upload:
         self._node = node
         self._manifest = manifest
         self._connections: dict[NodeAddress, Connection] = {}
-        self._machines: dict[str, str] = {}  # Of the registered replicas.
+        self._machines: dict[str, Machine] = {}  # Of the registered replicas.
         self._unreachable_ids: frozenset[str] = frozenset()
 
     async def wait_until_durable(self, on_progress: Callable[[int, int], None]) -> None:
@@ -201,7 +201,7 @@ class _Upload:
             addresses = await self._node.call_coordinator(ListReplicas())
         except UnavailableError as error:
             return {}, [str(error)]
-        self._machines = map_machines(addresses)
+        self._machines = {address.node_id: Machine(host=address.host.lower()) for address in addresses}
         statuses, errors = {}, []
         results = await asyncio.gather(*map(self._poll_replica, addresses), return_exceptions=True)
         for address, result in zip(addresses, results, strict=True):

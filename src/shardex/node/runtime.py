@@ -278,7 +278,8 @@ class Node:
 
 
 def create_service_record(config: NodeConfig, address: NodeAddress) -> ServiceRecord:
-    return ServiceRecord(config.role, address, config.get_api_url() if config.role == Role.GATEWAY else "")
+    api_url = config.get_api_url() if config.role == Role.GATEWAY else ""
+    return ServiceRecord(config.role, address, api_url, config.site)
 
 
 @contextlib.asynccontextmanager

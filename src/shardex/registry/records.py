@@ -91,6 +91,11 @@ class ServiceRecord(Struct, frozen=True):
     role: Role
     address: NodeAddress
     api_url: str = ""  # Gateways only. Several may share one, behind a load balancer.
+    site: str = ""
+
+    def get_site(self) -> str:
+        """Return the name of what fails together with this service. By default, that is its machine."""
+        return self.site or self.address.host.lower()
 
 
 class DeclinedBlocksRecord(Struct, frozen=True):

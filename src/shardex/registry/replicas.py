@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from blake3 import blake3
 
-from shardex.registry.machines import Machines, adds_machine, map_machines
+from shardex.registry.machines import Machine, Machines, map_machines, rate_spread
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Role
 
@@ -23,16 +23,14 @@ def rank_replicas(manifest_id: str, block_index: int, replica_ids: Iterable[str]
 def select_replicas(
     manifest_id: str, block_index: int, replica_ids: Iterable[str], machines: Machines | None = None
 ) -> list[str]:
-    """Return the preferred one of `replica_ids`, and the next that is on another machine, or else the next."""
+    """Return the preferred one of `replica_ids`, and the next that is at another site, or else on another machine."""
     ranked_ids = rank_replicas(manifest_id, block_index, replica_ids)
-    for replica_id in ranked_ids[1:]:
-        if adds_machine(replica_id, ranked_ids[:1], machines or {}):
-            return [ranked_ids[0], replica_id]
-    return ranked_ids[:REPLICAS_PER_BLOCK]
+    pairs = ([ranked_ids[0], replica_id] for replica_id in ranked_ids[1:])
+    return max(pairs, key=lambda pair: rate_spread(pair, machines or {}), default=ranked_ids)
 
 
-def map_replica_machines(registry: Registry) -> dict[str, str]:
-    return map_machines(service.address for service in registry.list_services(Role.REPLICA))
+def map_replica_machines(registry: Registry) -> dict[str, Machine]:
+    return map_machines(registry.list_services(Role.REPLICA))
 
 
 def has_declined(registry: Registry, replica_id: str, manifest_id: str, block_index: int) -> bool:

@@ -4,6 +4,7 @@ import collections
 
 from shardex.clock import get_monotonic_s
 from shardex.registry.holdings import Holdings
+from shardex.registry.machines import Machines
 from shardex.registry.registry import Registry
 from shardex.registry.replicas import map_replica_machines
 
@@ -42,7 +43,7 @@ class Heartbeats:
         min_revision = self._revisions[-3] if len(self._revisions) >= 3 else self._start_revision
         return self._registry.holdings.revisions.get(replica_id, 0) > min_revision
 
-    def map_live_replicas(self) -> dict[str, str]:
+    def map_live_replicas(self) -> Machines:
         """Return the machine of each registered replica that has not missed MAX_MISSED_HEARTBEAT_COUNT heartbeats."""
         self._discard_lost_revisions()
         registry = self._registry

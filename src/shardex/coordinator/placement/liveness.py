@@ -9,6 +9,9 @@ Time is counted in this coordinator's ticks, so that its own pause or overload m
 | down | after DOWN_AFTER_S without one; sooner if it stops, or its connection closes | move | no |
 
 A gateway that most of its members cannot reach is also down. It is tried again after a delay, as it then has none.
+
+A gateway that is up is **lagging** once its event loop has been late for LAGGING_AFTER_S, unless most are. It
+then counts as **slow**, and gets no partition while another can take it, until SLOW_RETRY_DELAY_S after its lag ended.
 """
 
 import dataclasses
@@ -25,7 +28,10 @@ DOWN_AFTER_S = 5.0
 CLOSED_DOWN_AFTER_S = 0.5  # A running gateway redials within 0.1 s.
 UNREACHABLE_DOWN_AFTER_S = 6.0
 UNREACHABLE_RETRY_DELAY_S = 30.0
-STABLE_AFTER_S = 2.0  # Both delays double with each recent outage, so a gateway that keeps failing gets no partition.
+MAX_LAG_S = 0.05
+LAGGING_AFTER_S = 2.0
+SLOW_RETRY_DELAY_S = 30.0
+STABLE_AFTER_S = 2.0  # The delays double with each recent fault, so a gateway that keeps failing gets no partition.
 MAX_DOUBLING_COUNT = 6
 OUTAGE_MEMORY_S = 600.0
 
@@ -34,6 +40,11 @@ class GatewayStates(NamedTuple):
     up_ids: list[str]
     stable_ids: set[str]
     outage_causes: dict[str, OutageCause]  # By the ID of each gateway that is down.
+    slow_ids: set[str]
+    lagging_ids: set[str]
+
+    def list_receiver_ids(self) -> list[str]:
+        return [each for each in self.up_ids if each not in self.slow_ids] or self.up_ids
 
 
 @dataclasses.dataclass(slots=True)
@@ -49,6 +60,9 @@ class _Gateway:
     cause: OutageCause | None = None  # None unless it is down.
     down_at_s: float = -OUTAGE_MEMORY_S  # The latest time at which it was down.
     doubling_count: int = 0
+    late_since_s: float = math.inf
+    lagged_at_s: float = -math.inf
+    slow_duration_s: float = 0.0
 
 
 class LivenessTracker:
@@ -56,8 +70,9 @@ class LivenessTracker:
         self.now_s = 0.0
         self._gateways: dict[str, _Gateway] = {}
 
-    def record_heartbeat(self, gateway_id: str, state: SchedulerState) -> None:
+    def record_heartbeat(self, gateway_id: str, state: SchedulerState, lag_s: float = 0.0) -> None:
         gateway = self._get_gateway(gateway_id)
+        gateway.late_since_s = min(gateway.late_since_s, self.now_s) if lag_s > MAX_LAG_S else math.inf
         gateway.state, gateway.heard_at_s, gateway.closed_at_s = state, self.now_s, None
         if state == SchedulerState.READY:
             gateway.ready_at_s = self.now_s
@@ -81,7 +96,7 @@ class LivenessTracker:
         if 2 * len(closed) > len(self._gateways):
             for gateway in closed:
                 gateway.closed_at_s = math.inf
-        states = GatewayStates([], set(), {})
+        states = GatewayStates([], set(), {}, set(), set())
         for gateway_id, gateway in self._gateways.items():
             if gateway_id not in unreachable_ids or gateway.cause:
                 gateway.reached_at_s = now_s
@@ -95,7 +110,23 @@ class LivenessTracker:
                 if now_s - gateway.down_at_s >= STABLE_AFTER_S * 2**gateway.doubling_count:
                     states.stable_ids.add(gateway_id)
             gateway.cause = cause
+        self._find_slow_gateways(states)
         return states
+
+    def _find_slow_gateways(self, states: GatewayStates) -> None:
+        now_s, gateways = self.now_s, {each: self._gateways[each] for each in states.up_ids}
+        is_common = 2 * sum(each.late_since_s <= now_s for each in gateways.values()) > len(gateways)
+        for gateway_id, gateway in gateways.items():
+            if now_s - gateway.late_since_s >= LAGGING_AFTER_S and not is_common:
+                if (since_s := now_s - gateway.lagged_at_s) >= gateway.slow_duration_s:
+                    doubled_s = min(2 * gateway.slow_duration_s, SLOW_RETRY_DELAY_S * 2**MAX_DOUBLING_COUNT)
+                    is_repeated = since_s < gateway.slow_duration_s + OUTAGE_MEMORY_S
+                    gateway.slow_duration_s = doubled_s if is_repeated else SLOW_RETRY_DELAY_S
+                gateway.lagged_at_s = now_s
+                states.lagging_ids.add(gateway_id)
+            if now_s - gateway.lagged_at_s < gateway.slow_duration_s:
+                states.slow_ids.add(gateway_id)
+                states.stable_ids.discard(gateway_id)
 
     def _get_gateway(self, gateway_id: str) -> _Gateway:
         if gateway_id not in self._gateways:

@@ -68,6 +68,7 @@ class Partitioner:
         gateway_ids: list[str],
         gateway_count: int,
         generator: random.Random,
+        sites: Mapping[str, str] | None = None,
     ) -> None:
         self._sizes = collections.Counter(member.record.partition_id for member in members)
         self.partitions = {key: row for key, row in rows.items() if self._sizes[key]}
@@ -75,6 +76,7 @@ class Partitioner:
         self._models = models
         self._gateway_ids = gateway_ids
         self._gateway_count = gateway_count
+        self._sites = sites or {}
         self._generator = generator
         self._total_demand = sum(model.demand for model in models)
 
@@ -124,7 +126,7 @@ class Partitioner:
         return partition_ids + loading_ids + reserve_ids
 
     def _select_schedulers(self) -> None:
-        """Give each new partition a gateway. A model's go to different ones where the loads allow."""
+        """Give each new partition a gateway. A model's go to two sites, and to different ones where the loads allow."""
         if not (new_ids := [key for key, partition in self.partitions.items() if not partition.scheduler_id]):
             return
         sizes = collections.Counter(member.record.partition_id for member in self._members)
@@ -135,6 +137,9 @@ class Partitioner:
         owned_counts = collections.Counter(self.partitions.values())
         for key in sorted(new_ids, key=loads.__getitem__, reverse=True):
             rows = [replace(self.partitions[key], scheduler_id=each) for each in self._gateway_ids]
+            siblings = (each for each in owned_counts if each.manifest_id == rows[0].manifest_id and each.scheduler_id)
+            if len(sites := {self._sites.get(each.scheduler_id) for each in siblings}) == 1:
+                rows = [each for each in rows if self._sites.get(each.scheduler_id) not in sites] or rows
             row = min(rows, key=lambda each: totals[each.scheduler_id] + loads[key] * owned_counts[each])
             self.partitions[key] = row
             totals[row.scheduler_id] += loads[key]

@@ -45,6 +45,7 @@ class PlacementInput(NamedTuple):
     uses_screens: bool
     suspended_ids: Container[str] = ()
     failing_ids: Container[str] = ()  # As gateways report them.
+    sites: Mapping[str, str] = {}  # By gateway ID.
 
 
 class PlacementChanges(NamedTuple):
@@ -158,7 +159,9 @@ class Planner:
             if spread_models:
                 mover = ChainMover(slots, models, partitions, state.gateway_ids, self._generator)
                 mover.follow_demand(list(spread_models.values()), count_allowed_moves(holders))
-        partitioner = Partitioner(partitions, members, models, state.gateway_ids, state.gateway_count, self._generator)
+        partitioner = Partitioner(
+            partitions, members, models, state.gateway_ids, state.gateway_count, self._generator, state.sites
+        )
         partitioner.assign_partitions(holders)
         partitions = partitioner.partitions
         self._observe_schedulers(partitions, now_s)

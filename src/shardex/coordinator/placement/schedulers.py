@@ -1,6 +1,8 @@
 """Assigns partitions to gateways.
 
-- The partitions of a gateway that is down go at once to the least loaded ones that are up.
+- The partitions of a gateway that is down go at once to the least loaded ones that are up, if possible at another site.
+- So do those of a gateway that lags although it uses little CPU time, since something else takes its core. One that
+  lags at full speed gives up only its excess over the others, but without the wait below.
 - Any other move is optional, and leaves the partition's running streams without spare holders. So it is made only
   from a gateway that is busy, or to one that has few members. It waits until its receiver is stable, and no
   partition makes two in quick succession.
@@ -58,6 +60,9 @@ class AssignmentInput(NamedTuple):
     stable_ids: Container[str]
     busy_ids: Container[str]
     down_ids: Container[str]
+    slow_ids: Container[str] = ()
+    lagging_ids: Container[str] = ()
+    sites: Mapping[str, str] = {}  # By gateway ID.
 
 
 class _Plan:
@@ -68,6 +73,14 @@ class _Plan:
         self.loads = sum_scheduler_loads(state.partitions, state.loads, state.up_ids)
         self.sizes = sum_scheduler_loads(state.partitions, state.sizes, state.up_ids)
         self._state = state
+
+    def select_successor(self, key: str) -> str:
+        """The other gateways of a site may be the next to fail, or to be stopped."""
+        state = self._state
+        site = state.sites.get(state.partitions[key].scheduler_id)
+        return min(
+            self.loads, key=lambda each: (each in state.slow_ids, state.sites.get(each) == site, self.loads[each])
+        )
 
     def add_move(self, key: str, receiver_id: str) -> None:
         self.moves[key], donor_id = receiver_id, self._state.partitions[key].scheduler_id
@@ -94,9 +107,15 @@ class SchedulerAssigner:
         if not state.up_ids:
             return {}
         plan = _Plan(state)
-        lost_keys = [key for key, partition in state.partitions.items() if partition.scheduler_id in state.down_ids]
+        has_receiver = any(each not in state.slow_ids for each in state.up_ids)
+
+        def must_leave(gateway_id: str) -> bool:
+            is_starved = has_receiver and gateway_id in state.lagging_ids and gateway_id not in state.busy_ids
+            return is_starved or gateway_id in state.down_ids
+
+        lost_keys = [key for key, partition in state.partitions.items() if must_leave(partition.scheduler_id)]
         for key in sorted(lost_keys, key=state.loads.__getitem__, reverse=True):
-            plan.add_move(key, min(plan.loads, key=plan.loads.__getitem__))
+            plan.add_move(key, plan.select_successor(key))
             self._origins.setdefault(key, (state.partitions[key].scheduler_id, now_s))
         if not lost_keys:
             self._return_partitions(state, plan)
@@ -126,7 +145,7 @@ class SchedulerAssigner:
         previous_due_at_s, self._due_at_s = self._due_at_s, {}
         for each in filter(is_outlier, loads):
             due_at_s = previous_due_at_s.get(each, now_s + MIN_IMBALANCE_DURATION_S)
-            self._due_at_s[each] = due_at_s if plan.sizes[each] else now_s
+            self._due_at_s[each] = due_at_s if plan.sizes[each] and each not in state.lagging_ids else now_s
         donor_ids = [each for each in loads if loads[each] > mean_load and receiver_ids]
         for donor_id in sorted(donor_ids, key=loads.__getitem__, reverse=True):
             receiver_id = min(receiver_ids, key=loads.__getitem__)

@@ -17,7 +17,7 @@ from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementChanges, PlacementInput, Planner
 from shardex.coordinator.placement.presence import assess_members
-from shardex.coordinator.placement.takeover import Leadership, TakeoverService
+from shardex.coordinator.placement.takeover import Leadership, TakeoverService, map_gateway_sites
 from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.link import RENEWAL_INTERVAL_S
@@ -163,11 +163,12 @@ class PlacementService:
             self._block_costs,
             demand,
             registry.partitions.rows,
-            self.takeover.states.up_ids,
+            self.takeover.states.list_receiver_ids(),
             len(registry.list_services(Role.GATEWAY)),
             derive_rates(registry.get_settings().replica_budget).uses_screens,
             registry.suspensions.rows,
             failing_ids,
+            map_gateway_sites(registry),
         )
 
     async def _commit_changes(self, changes: PlacementChanges) -> None:

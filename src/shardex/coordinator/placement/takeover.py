@@ -38,13 +38,17 @@ class Leadership(NamedTuple):
     unreachable_ids: Container[str]
 
 
+def map_gateway_sites(registry: Registry) -> dict[str, str]:
+    return {each.address.node_id: each.get_site() for each in registry.list_services(Role.GATEWAY)}
+
+
 class TakeoverService:
     """Every coordinator follows the heartbeats, so that a new leader already knows which gateways are down."""
 
     def __init__(self, endpoint: Endpoint, registry: Registry) -> None:
         self.leadership: Leadership | None = None
         self.store_used_at_s = get_monotonic_s()
-        self.states = GatewayStates([], set(), {})
+        self.states = GatewayStates([], set(), {}, set(), set())
         self.move_count = 0
         self._registry = registry
         self._liveness = LivenessTracker()
@@ -59,7 +63,7 @@ class TakeoverService:
         await run_together(self._count_ticks(), self._apply_states())
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: SchedulerHeartbeat) -> None:
-        self._liveness.record_heartbeat(connection.peer_id, heartbeat.state)
+        self._liveness.record_heartbeat(connection.peer_id, heartbeat.state, heartbeat.lag_s)
         self._cpu_shares[connection.peer_id] = heartbeat.cpu_share
         if self._connections.get(connection.peer_id) is not connection:
             self._connections[connection.peer_id] = connection
@@ -77,7 +81,10 @@ class TakeoverService:
                 self._liveness.restart_timeouts()
             gateway_ids = [service.address.node_id for service in self._registry.list_services(Role.GATEWAY)]
             leadership = self.leadership
+            slow_ids = self.states.slow_ids
             self.states = self._liveness.advance_tick(gateway_ids, leadership.unreachable_ids if leadership else ())
+            for each in self.states.slow_ids - slow_ids:
+                logger.warning("gateway node_id=%s is slow: cpu_share=%.2f", each, self._cpu_shares[each])
             weight = -math.expm1(-TICK_INTERVAL_S / DEMAND_TIME_CONSTANT_S)
             self._demand = {
                 key: latest * weight + self._demand.get(key, latest) * (1 - weight)
@@ -126,5 +133,6 @@ class TakeoverService:
         down_ids = removed_ids.union(states.outage_causes)
         up_ids = [each for each in states.up_ids if each not in down_ids]
         busy_ids = {each for each in up_ids if self._cpu_shares[each] >= BUSY_CPU_SHARE}
-        state = AssignmentInput(partitions, sizes, loads, up_ids, states.stable_ids, busy_ids, down_ids)
+        gateways = (up_ids, states.stable_ids, busy_ids, down_ids, states.slow_ids, states.lagging_ids)
+        state = AssignmentInput(partitions, sizes, loads, *gateways, map_gateway_sites(registry))
         return self._assigner.plan_moves(state, self._liveness.now_s)

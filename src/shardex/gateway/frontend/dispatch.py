@@ -2,6 +2,7 @@
 
 - A request tries its model's schedulers in a random order that is weighted by their chains. Where a prefix is worth
   reusing, the order depends only on the account, the model and the prompt's start, so every gateway finds the same.
+- Otherwise the schedulers at other sites come first, so that the loss of a site leaves one half of each stream alive.
 - A refusal precedes all output and costs nothing, so the next scheduler is tried.
 - While a scheduler is unreachable or its partitions are moving, the request waits for up to TAKEOVER_TIMEOUT_S.
 """
@@ -134,12 +135,19 @@ class Dispatcher:
         return blake3(f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)).digest()
 
     def _list_candidates(self, manifest: VerifiedManifest, affinity_key: bytes | None) -> list[tuple[str, int]]:
-        """Return scheduler IDs and chain counts. Without `affinity_key`, this gateway is first, which saves a hop."""
+        """Return scheduler IDs and chain counts. Within its site, this gateway is first, which saves a hop."""
         counts, own_id = self._coverage.count_chains(manifest), self._node.node_id
         scheduler_ids = rank_schedulers(counts, affinity_key)
-        if affinity_key is None and own_id in counts and self._scheduler.is_servable(manifest.manifest_id):
-            scheduler_ids.sort(key=lambda each: each != own_id)
+        if affinity_key is None:
+            if own_id in counts and self._scheduler.is_servable(manifest.manifest_id):
+                scheduler_ids.sort(key=lambda each: each != own_id)
+            if own_site := self._get_site(own_id):
+                scheduler_ids.sort(key=lambda each: not counts[each] or self._get_site(each) == own_site)
         return [(each, counts[each]) for each in scheduler_ids]
+
+    def _get_site(self, gateway_id: str) -> str:
+        service = self._node.registry.services.rows.get(gateway_id)
+        return service.get_site() if service else ""
 
     async def _try_scheduler(self, scheduler_id: str, serve: Serve[ResultT]) -> ResultT | Refusal:
         link = self._links.get_link(scheduler_id)

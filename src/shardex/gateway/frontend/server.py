@@ -38,7 +38,7 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.frontend.status_route import StatusRoute
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.health import HealthMonitor
-from shardex.gateway.heartbeat import send_heartbeats
+from shardex.gateway.heartbeat import LoopMeter, send_heartbeats
 from shardex.gateway.streams.local import LocalScheduler
 from shardex.node.runtime import Node
 from shardex.registry import manifest_use
@@ -54,6 +54,7 @@ KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 9.0
 _SHUTDOWN_TIMEOUT_S = 0.01  # Follows the drain. aiohttp takes 0 for no limit.
 MAX_HEADER_COUNT = 64
+MAX_READY_LAG_S = 0.25
 
 _STATIC_FILES = {
     "/": ("index.html", "text/html"),
@@ -85,6 +86,7 @@ class Api:
         self.certificate = load_api_certificate(node)
         self.connections = connections = ConnectionLimiter(node.config)
         self.drain = RequestDrain(lambda: scheduler.open_count)
+        self.loop_meter = LoopMeter()
         self._node = node
         self._scheduler = scheduler
         self._metrics = metrics = ApiMetrics()
@@ -110,6 +112,7 @@ class Api:
         )
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
+        node.metrics.add("loop_lag_seconds", "The median lateness of a timer.", lambda: self.loop_meter.lag_s)
         metrics.registry.register(node.metrics)
 
     def create_application(self) -> web.Application:
@@ -147,11 +150,14 @@ class Api:
             # Never delayed: a late answer would take the gateway out of service.
             ("GET", "/healthz", self._get_health),
             ("GET", "/health", self._get_health),
+            ("GET", "/readyz", self._get_readiness),
             *((method, path, self._require_key(handler)) for method, path, handler in keyed_routes),
             *((method, path, self._pace_requests(handler)) for method, path, handler in public_routes),
         ]
         routes += [
-            (method, path + "/", handler) for method, path, handler in routes if path.startswith(("/v1", "/health"))
+            (method, path + "/", handler)
+            for method, path, handler in routes
+            if path.startswith(("/v1", "/health", "/readyz"))
         ]
         application.on_response_prepare.extend([_add_headers, self.drain.close_after_response])
         application.add_routes(
@@ -242,6 +248,16 @@ class Api:
         has_lease, are_responsive = self._node.trust.has_lease, self.health.are_services_responsive
         return create_json_response({"status": "ok", "has_lease": has_lease, "are_services_responsive": are_responsive})
 
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        """Fail while a load balancer should send new requests to another gateway."""
+        if self.drain.is_draining:
+            raise UnavailableError("the gateway is stopping")
+        if not self._node.trust.has_lease:
+            raise UnavailableError("the gateway has no trust lease")
+        if (lag_s := self.loop_meter.lag_s) > MAX_READY_LAG_S:
+            raise UnavailableError(f"the gateway is overloaded: lag_s={lag_s:.2f} exceeds {MAX_READY_LAG_S}")
+        return create_json_response({"status": "ok"})
+
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     if request_id := request.get(REQUEST_ID_KEY):  # aiohttp refuses an unknown `Expect` header before any handler.
@@ -319,5 +335,6 @@ async def run_api(node: Node, scheduler: LocalScheduler, ledger_reader: LedgerRe
             api.health.run(),
             reporting,
             confirming,
-            send_heartbeats(node, scheduler.is_ready),
+            send_heartbeats(node, scheduler.is_ready, api.loop_meter),
+            api.loop_meter.run(),
         )
