@@ -34,6 +34,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sixteen streams on one machine](shared-machine-batches.md)
 - [Message priorities and flow control](message-priorities.md)
 - [Memory under a steady load](memory.md)
+- [Reserving in steps](reservation-steps.md)
 
 ## Audits
 

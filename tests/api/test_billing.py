@@ -22,6 +22,7 @@ from shardex.gateway.frontend.output import OutputBuffer
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
 from shardex.gateway.scheduler.running.generation import Generation
+from shardex.gateway.scheduler.running.growth import Growth
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
 from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_scheduler, start_gateway, wait_for_link
@@ -99,6 +100,8 @@ class Exchange:
         engine.is_changing_owner = lambda _: False
         engine.chains.prefixes.find_prefix.return_value = None
         engine.chains.plan_route.return_value = None
+        engine.chains.growth = Growth(node, engine.directory, engine.auditor.judges.status)
+        engine.chains.growth.plan_first_step = lambda _model, request, _is_buffered: request.max_tokens
         engine.chains.start_attempt = self._start_attempt
         engine.chains.admission.get_reservation = engine.admission.get_reservation
         engine.chains.admission.running_count = 0

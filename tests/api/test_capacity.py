@@ -108,11 +108,11 @@ async def test_refused_long_prompt_does_not_limit_another_account(clients):
     await clients.require_admission("alice")
 
 
-@pytest.mark.parametrize("fields", [{"max_tokens": 8000}, {"prompt": [[5], [5] * 8000]}])
+@pytest.mark.parametrize("fields", [{"prompt": [5] * 8000}, {"prompt": [[5], [5] * 8000]}])
 async def test_request_that_no_member_can_hold_gets_400_before_any_work(clients, packed_model, fields):
     member = MemberState("member")
     member.max_job_size = JobSize(3_200_000, 1 << 30)
     clients.engine.directory.loaders[packed_model.manifest.manifest_id, 2].append(member)
     with pytest.raises(ApiError, match=r"block_index=2.*HTTP 400, context_length_exceeded"):
         await clients.require_admission("alice", **fields)
-    await clients.require_admission("alice", max_tokens=2000)
+    await clients.require_admission("alice", max_tokens=8000)

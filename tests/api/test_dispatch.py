@@ -14,7 +14,7 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
 from shardex.gateway.frontend.certificate import load_api_certificate
 from shardex.gateway.frontend.dispatch import rank_schedulers
-from shardex.gateway.scheduler.engine import OversizedRequestError
+from shardex.gateway.request import OversizedRequestError
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.registry.records import PartitionRecord

@@ -26,7 +26,7 @@ async def test_full_last_member_refuses_a_prompt_that_has_not_reached_it(start_c
         update_config(Path(node.data_dir), node.role, {"max_job_memory_bytes": 6 << 20})  # For one of the two jobs.
         await cluster.restart_node(node)
         await cluster.wait_until_ready()
-        stream_body = {"model": "standin-0", "prompt": [5], "max_tokens": 8000, "ignore_eos": True}
+        stream_body = {"model": "standin-0", "prompt": [5] * 7000, "max_tokens": 1000, "ignore_eos": True}
         stream = client.stream_events("/v1/completions", stream_body)
         await anext(stream)
         body = {"model": "standin-0", "prompt": [5] * 8000, "max_tokens": 2}
@@ -45,6 +45,6 @@ async def test_listed_context_length_is_the_longest_that_is_served(start_cluster
         assert 1000 < length < 2000 < model["model_context_length"]
         body = {"model": "standin-0", "prompt": [5], "ignore_eos": True}
         with pytest.raises(ApiError, match="context_length_exceeded"):
-            await client.post_json("/v1/completions", body | {"max_tokens": length})
-        response = await client.post_json("/v1/completions", body | {"max_tokens": length - 1})
-        assert response["usage"]["total_tokens"] == length
+            await client.post_json("/v1/completions", body | {"prompt": [5] * 2000})
+        response = await client.post_json("/v1/completions", body | {"max_tokens": 32_000})
+        assert (response["usage"]["total_tokens"], response["choices"][0]["finish_reason"]) == (length, "length")

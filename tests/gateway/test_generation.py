@@ -60,6 +60,7 @@ class FullChain:
         self.admission = AdmissionControl(Deadlines())
         self.admission.admit_request(self.request, model)
         chains = mock.MagicMock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
+        chains.growth.wait_for_room = mock.AsyncMock(return_value=False)  # The members' reports are the only sign.
         sink = mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None, end_output=mock.AsyncMock())
         generation = Generation(self.request, model, chains, sink)
         self.task = asyncio.create_task(generation.run(create_billing(), mock.AsyncMock()))

@@ -15,9 +15,10 @@ from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import GetBacklog, GetJudgeStatus, JudgeJobs, JudgeProbe
 from shardex.cluster.limits import compute_check_limits
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.request import OversizedRequestError
 from shardex.gateway.scheduler.auditing.judges import Judges
-from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
 from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.running.growth import Growth
 from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest
 from shardex.model.execution.block import Block
 from shardex.node.config import CHECK_RUNTIME_MEMORY_BYTES, NodeConfig
@@ -115,11 +116,10 @@ async def test_member_gets_no_job_while_its_conviction_is_computed(
 
 async def test_request_whose_check_fits_on_no_holder_is_refused(model, start_replicas):
     plane = await start_replicas(1, estimate_largest_check_bytes(model, 1000))
-    engine = mock.Mock(_get_model=lambda _: model, auditor=SimpleNamespace(judges=plane.judges))
-    engine.directory.is_oversized.return_value = False
-    Engine.require_member_capacity(engine, model.manifest, 901, 100)
+    growth = Growth(mock.Mock(), mock.Mock(is_oversized=lambda *_: False), plane.judges.status)
+    growth.require_capacity(model, 901, 100)
     with pytest.raises(OversizedRequestError, match=r"what any replica with block_index=. can check"):
-        Engine.require_member_capacity(engine, model.manifest, 901, 101)
+        growth.require_capacity(model, 901, 101)
 
 
 @pytest.mark.parametrize("limits_bytes", [(1, 1 << 30), (1 << 30, 1)])

@@ -115,6 +115,14 @@ class Allowances:
             allowance.reserved_credit -= reservation.credit
             allowance.free_credit += reservation.credit
 
+    def merge_reservation(self, addition: Reservation, reservation: Reservation) -> None:
+        """Move the credit of `addition`. If a fence has taken `reservation`, its records reserve their own cost."""
+        if reservation in self.reservations:
+            self.reservations.remove(addition)
+            reservation.credit += addition.credit
+        else:
+            self.release(addition)
+
     def reduce_reservation(self, reservation: Reservation, credit: int) -> None:
         """Free up to `credit` of `reservation`, which stays open."""
         credit = min(credit, reservation.credit)

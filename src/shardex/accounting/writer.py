@@ -226,6 +226,13 @@ class LedgerWriter:
         reservation.rollback_count, reservation.expiry_count = self.rollback_count, self._expiry_count
         return reservation
 
+    async def extend_reservation(self, reservation: Reservation, credit: int) -> bool:
+        """Add `credit` to `reservation`, waiting for the store if necessary. Return False if the account lacks it."""
+        addition = await self._reserve_when_available(reservation.account_id, credit)
+        if addition:
+            self._allowances.merge_reservation(addition, reservation)
+        return addition is not None
+
     def release(self, reservation: Reservation) -> None:
         """Free `reservation`, unless it was already committed or released."""
         self._allowances.release(reservation)
@@ -483,16 +490,18 @@ class LedgerWriter:
             self._allowances.charge_request(queued.record)
             self._queue.append(queued)
         for queued in itertools.islice(self._unfunded_queue, MAX_FUNDING_TASK_COUNT):
-            queued.funding_task = queued.funding_task or asyncio.create_task(self._reserve_cost(queued.record))
+            queued.funding_task = queued.funding_task or asyncio.create_task(
+                self._reserve_when_available(queued.record.account_id, queued.record.added_credit)
+            )
 
-    async def _reserve_cost(self, record: RequestRecord) -> Reservation | None:
-        """Return None if the account has spent or reserved the credit elsewhere since the fence."""
+    async def _reserve_when_available(self, account_id: str, credit: int) -> Reservation | None:
+        """Return None if the account has spent the credit, or keeps it reserved elsewhere."""
         while True:
             try:
-                return await self._allowances.reserve(record.account_id, record.added_credit)
+                return await self._allowances.reserve(account_id, credit)
             except InsufficientCreditError:
                 return None
-            except OverloadedError:
+            except (OverloadedError, FencedError):
                 await asyncio.sleep(RETRY_DELAY_S)
             except UnavailableError:
                 if get_monotonic_s() < self._committed_at_s + MAX_OBSERVATION_GAP_S:  # The store is not the cause.

@@ -34,7 +34,7 @@ class Continuation(Struct, frozen=True, array_like=True):
     member_ids: list[str]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class GenerationRequest:
     """A validated request: the token IDs are in the vocabulary, and the prompt and `max_tokens` fit the context."""
 
@@ -49,14 +49,18 @@ class GenerationRequest:
     on_started: Callable[[], None] | None = None  # Called once it is funded, and its members have reserved its jobs.
     continuation: Continuation | None = None
     arrived_at_s: float = field(default_factory=get_monotonic_s)  # At the front end, on this process's clock.
+    reserved_tokens: int = 0  # The part of `max_tokens` that is funded so far, and by default all. Only this changes.
+
+    def __post_init__(self) -> None:
+        self.reserved_tokens = self.reserved_tokens or self.max_tokens
 
     @property
     def first_request_id(self) -> str:
         return self.continuation.first_request_id if self.continuation else ""
 
     @property
-    def max_job_credit(self) -> int:
-        return self.max_position_count * self.manifest.content.credit_per_token
+    def reserved_position_count(self) -> int:
+        return len(self.prompt_token_ids) + self.reserved_tokens - 1
 
     @property
     def max_position_count(self) -> int:

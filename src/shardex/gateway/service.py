@@ -117,6 +117,9 @@ def _add_metrics(node: Node, engine: Engine) -> None:
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
     add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.chains.failover_count)
     add("closed_streams_total", "Streams that this gateway recorded for another.", lambda: engine.closer.closed_count)
+    growth = engine.chains.growth
+    add("pauses_total", "Waits of running requests for a member's memory or spool.", lambda: growth.pause_count)
+    add("preemptions_total", "Paused requests that gave up their reservation.", lambda: growth.preemption_count)
     resumption = engine.chains.resumption
     add(
         "resumptions_total",

@@ -328,7 +328,8 @@ class CompletionRoutes:
         link = prepared.held.links.get(index, response.link) if prepared.held else response.link
         if link is not response.link:
             sink.stop_pausing()  # As for any continuation.
-        sizes = [] if index else [(len(token_ids), max_tokens) for token_ids, max_tokens in prepared.prompts]
+        prompts = [] if index else prepared.prompts
+        sizes = [(len(ids), max_tokens if choice.is_fully_verified else 1) for ids, max_tokens in prompts]
         try:
             try:
                 record = await link.generate(

@@ -62,7 +62,7 @@ def resolve_max_tokens(
     architecture: Architecture,
     model_default: int | None = None,
 ) -> int:
-    """Return `max_tokens`, or its default, after checking that it fits beside the prompt."""
+    """Return `max_tokens`, or its default, lowered to what fits beside the prompt."""
     limit, limit_name = architecture.context_length, "the model's context length"
     is_only_scored = parameters.scores_prompt and parameters.max_tokens in (0, 1)
     if parameters.verification == "full" and not is_only_scored and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
@@ -72,9 +72,8 @@ def resolve_max_tokens(
         default = 1
     elif model_default:
         default = model_default
-    max_tokens = parameters.max_tokens or max(1, min(default, limit - prompt_token_count))
-    if prompt_token_count + max_tokens > limit:
+    if prompt_token_count >= limit:
         raise ContextLengthError(
-            f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed {limit_name}, {limit} tokens"
+            f"{prompt_token_count} prompt tokens and an answer exceed {limit_name}, {limit} tokens"
         )
-    return max_tokens
+    return min(parameters.max_tokens or default, limit - prompt_token_count)

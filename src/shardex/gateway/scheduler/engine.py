@@ -10,7 +10,7 @@ from shardex.accounting.service import create_archive_client
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.request import GenerationRequest, OutputSink, OversizedRequestError
+from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.slots import SlotPool
@@ -102,22 +102,8 @@ class Engine:
         manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
-    def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, max_tokens: int) -> None:
-        """Raise OversizedRequestError if even idle members or replicas could not hold the request, so a retry fails."""
-        position_count = prompt_token_count + max_tokens - 1
-        sizes = self._get_model(manifest).layout.list_job_sizes(position_count, prompt_token_count)
-        for block_index, size in enumerate(sizes):
-            if self.directory.is_oversized((manifest.manifest_id, block_index), size):
-                raise OversizedRequestError(
-                    f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any member with "
-                    f"block_index={block_index} can hold: they need {size.memory_bytes} bytes of memory and "
-                    f"{size.spool_bytes} bytes of spool"
-                )
-        if check := self.auditor.judges.status.find_oversized_check(manifest, position_count):
-            raise OversizedRequestError(
-                f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any replica with "
-                f"block_index={check[0]} can check: they need {check[1]} bytes of its max_memory_bytes"
-            )
+    def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, token_count: int) -> None:
+        self.chains.growth.require_capacity(self._get_model(manifest), prompt_token_count, token_count)
 
     async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         """Run a `Generation`, and return once its record is durable.
@@ -129,7 +115,9 @@ class Engine:
         if self.is_starting:
             raise UnavailableError("the store has accepted no write of this gateway since it started")
         self._node.trust.require(request.manifest)
-        generation = Generation(request, self._get_model(request.manifest), self.chains, sink)
+        model = self._get_model(request.manifest)
+        request.reserved_tokens = self.chains.growth.plan_first_step(model, request, sink.is_buffered)
+        generation = Generation(request, model, self.chains, sink)
         self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
         try:
             result = await waiter

@@ -48,6 +48,8 @@ class AdmissionControl:
         job = self.planner.create_reservation(
             manifest_id, model.layout, request.account_id, prompt_count, cached_token_count, request.max_tokens, now_s
         )
+        if request.reserved_tokens < request.max_tokens:
+            job.resize(model.layout.list_job_sizes(request.reserved_position_count, prompt_count))
         if request.continuation:
             job.continue_stream(len(request.continuation.token_ids), request.arrived_at_s)
         elif not self.recovery.get_remaining_s():

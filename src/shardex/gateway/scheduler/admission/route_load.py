@@ -82,6 +82,13 @@ class Reservation:
         if self.route:
             self.route.remove_job(self)
 
+    def resize(self, sizes: Sequence[JobSize]) -> None:
+        if route := self.route:
+            route.remove_job(self)
+        self.sizes = sizes
+        if route:
+            route.add_job(self)
+
     def get_deadline_s(self) -> float:
         """Return when the next token is due."""
         return self.admitted_at_s + self.timeout_s + self.token_count * (self.costs.token_interval_s + self.network_s)
@@ -245,6 +252,7 @@ class RouteLoad:
             load.step_s += step_s
             load.prompt_share += prompt_share
             load.memory_bytes += sign * size.memory_bytes
+            load.spool_bytes += sign * size.spool_bytes
 
     def _compute_prompt_s(self, job: Reservation) -> float:
         """Return the time of its computation, and of the earlier prompts' at the busiest member."""

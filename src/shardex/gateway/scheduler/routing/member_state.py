@@ -31,6 +31,8 @@ class MemberLoad:
     step_s: float = 0.0  # Of one decode step of every job.
     prompt_share: float = 0.0
     memory_bytes: int = 0
+    spool_bytes: int = 0
+    paused_count: int = 0  # The jobs that wait for a larger reservation; see `running/growth.py`.
     cost_factor: float = 1.0  # Its reported times, divided by those of its model's typical member.
     manifest_ids: set[str] = dataclasses.field(default_factory=set)  # Of the jobs that its next report may cover.
 
@@ -77,6 +79,15 @@ class MemberState:
 
     def is_healthy(self, now_s: float) -> bool:
         return not self.is_unresponsive and now_s >= self.backoff_until_s
+
+    def can_reserve(self, size: JobSize) -> bool:
+        (max_memory_bytes, max_spool_bytes), load = self.max_job_size, self.load
+        has_memory = load.memory_bytes + size.memory_bytes <= max_memory_bytes
+        return has_memory and load.spool_bytes + size.spool_bytes <= max_spool_bytes
+
+    def has_room(self, size: JobSize) -> bool:
+        """Return whether another job fits. Paused jobs precede it."""
+        return not self.load.paused_count and self.can_reserve(size)
 
     def send(self, message: Message) -> None:
         if self.connection:

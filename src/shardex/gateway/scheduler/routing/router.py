@@ -162,7 +162,7 @@ class Router:
         for block_index, size in enumerate(job.sizes):
             key, is_eligible = (job.manifest_id, block_index), functools.partial(_is_eligible, members, size)
             previous = previous_members[block_index] if previous_members else None
-            if previous and key in previous.usable_blocks and self._is_preferred(previous) and is_eligible(previous):
+            if previous and key in previous.usable_blocks and self._has_room(previous, size) and is_eligible(previous):
                 members.append(previous)
                 continue
             column = dict.fromkeys(chain[block_index] for chain in chains)
@@ -223,9 +223,7 @@ class Router:
         return member.is_healthy(self._now_s) and member.lag.has_room()
 
     def _has_room(self, member: MemberState, size: JobSize) -> bool:
-        memory_bytes, spool_bytes = member.max_job_size
-        fits = member.load.memory_bytes + size.memory_bytes <= memory_bytes and size.spool_bytes <= spool_bytes
-        return fits and self._is_preferred(member)
+        return member.has_room(size) and self._is_preferred(member)
 
 
 def _draw_member(key: BlockKey, members: list[MemberState]) -> MemberState:

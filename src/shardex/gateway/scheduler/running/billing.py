@@ -69,6 +69,15 @@ class Billing:
         self._revision = 0  # Of the latest record.
         self._is_commit_unknown = False  # The store may have a later record, or may apply one at any time.
 
+    async def extend_reservation(self, token_count: int) -> bool:
+        """Fund `token_count` tokens in all, and make them `reserved_tokens`. Return False if the account cannot."""
+        request, has_screen_fee = self._request, self._auditor.charges_screens
+        credit = compute_max_credit(dataclasses.replace(request, reserved_tokens=token_count), has_screen_fee)
+        credit -= compute_max_credit(request, has_screen_fee)
+        if is_funded := await self._writer.extend_reservation(self._reservation, credit):
+            request.reserved_tokens = token_count
+        return is_funded
+
     def update_attempt(self, attempt: CommittedAttempt, is_running: bool, is_check_forced: bool = False) -> None:
         dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
         entry = self._entries.setdefault(attempt.ticket.ticket_id, _Entry(attempt, dispositions))

@@ -8,7 +8,6 @@ from collections.abc import Callable, Sequence
 
 from shardex.chain.frames import Frame, FrameOutbox, list_steps
 from shardex.chain.hop_times import HopTimes, export_hop_times
-from shardex.chain.layout import JobSize
 from shardex.chain.messages import EndJob, FailureCause, JobFailed
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
@@ -29,6 +28,7 @@ from shardex.gateway.scheduler.routing.route_queue import RETRY_INTERVAL_S, Rout
 from shardex.gateway.scheduler.routing.router import Route, RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.first_token import FirstTokenTotals
+from shardex.gateway.scheduler.running.growth import Growth
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
@@ -73,6 +73,7 @@ class Chains:
         self.speculation = Speculation(node)
         self.prefixes = RetainedPrefixes(node, directory)
         self.resumption = Resumption(node, router)
+        self.growth = Growth(node, directory, auditor.judges.status)
         self.watchdog = Watchdog(directory, router, admission.planner, self._jobs)
         self._outbox = FrameOutbox()
         # Only the process that relayed an edge reads its copy.
@@ -93,9 +94,13 @@ class Chains:
     def plan_route(self, job: Reservation, prefix: Prefix | None) -> list[MemberState] | None:
         """Return the members on which admission should reserve a new request's time, or None if it must wait."""
         try:
-            return self._router.select_members(self._describe_job(job, job.sizes), prefix.members if prefix else ())
+            members = self._router.select_members(self._describe_job(job), prefix.members if prefix else ())
         except UnavailableError:
             return None
+        if any(member.load.paused_count for member in members):
+            self.admission.planner.refusal_counts[RefusalCause.MEMORY] += 1
+            raise OverloadedError("the running requests of the model's best chain wait for a member with free memory")
+        return members
 
     async def start_attempt(
         self,
@@ -128,10 +133,9 @@ class Chains:
             deadline_s += FAILOVER_ROUTE_TIMEOUT_S
         elif started_at_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
             deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, planner.compute_route_slack_s(job, started_at_s))
-        prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
-        sizes = (
-            model.layout.list_job_sizes(request.max_position_count, prompt_token_count) if generated_ids else job.sizes
-        )
+        if generated_ids:
+            prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
+            job.resize(model.layout.list_job_sizes(request.reserved_position_count, prompt_token_count))
         can_be_overtaken = False
 
         def start_if_routed() -> Attempt | None:
@@ -142,7 +146,7 @@ class Chains:
             planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
             try:
                 members = self._router.select_members(
-                    self._describe_job(job, sizes), prefix.members if prefix else previous_members, failure_count > 0
+                    self._describe_job(job), prefix.members if prefix else previous_members, failure_count > 0
                 )
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):
@@ -227,9 +231,9 @@ class Chains:
             for index in range(model.layout.block_count)
         )
 
-    def _describe_job(self, job: Reservation, sizes: Sequence[JobSize]) -> RoutedJob:
+    def _describe_job(self, job: Reservation) -> RoutedJob:
         rate_route = functools.partial(self.admission.planner.rate_route, job, now_s=get_monotonic_s())
-        return RoutedJob(job.manifest_id, sizes, job.costs.is_compute_bound, rate_route)
+        return RoutedJob(job.manifest_id, job.sizes, job.costs.is_compute_bound, rate_route)
 
     def _start_attempt(
         self,
@@ -260,7 +264,7 @@ class Chains:
             )
         for index, member in enumerate(route.members if max_rejected_count else ()):
             row_count = model.layout.count_spare_rows(
-                index, request.max_position_count, len(token_ids), member.max_job_size
+                index, request.reserved_position_count, len(token_ids), member.max_job_size
             )
             max_rejected_count = min(max_rejected_count, row_count // 2)  # Other jobs keep half.
         ticket = Ticket(
@@ -280,6 +284,7 @@ class Chains:
             prefix_digests=prefix.digests if prefix else (),
             first_token_timeout_s=job.timeout_s + min(MAX_FAILOVER_DELAY_S, job.compute_spare_s(now_s)),
             max_decode_wait_s=max(batch_interval_s, job.network_s + job.costs.idle_step_s) / model.layout.block_count,
+            unreserved_token_count=request.max_tokens - request.reserved_tokens,
         )
         arguments = model, ticket, route.members, self._outbox, handle_token
         if ticket.max_rejected_count:

@@ -185,7 +185,10 @@ class Generation:
                 self.first_token_timer.end_phase(Phase.FAILED_ATTEMPTS)
                 if not policy.failure_count:
                     self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
-            await self._wait_for_recomputation()
+            if len(self.token_ids) == self.request.reserved_tokens:  # The attempt ended while it was paused.
+                await self._wait_for_step(billing)
+            if policy.state is RequestState.READY:
+                await self._wait_for_recomputation()
             if policy.state is RequestState.READY:
                 await self._run_attempt(billing)
             if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
@@ -194,6 +197,28 @@ class Generation:
                 await self._wait_for_record(self._unfunded_task)
         if policy.error:
             raise policy.error
+
+    async def _wait_for_step(self, billing: Billing) -> None:
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    if not await self._reserve_step(billing) and self._policy.state is RequestState.READY:
+                        self._policy.truncate_output()
+        finally:
+            self._wait_timeout = None
+
+    async def _reserve_step(self, billing: Billing) -> bool:
+        return await self._chains.growth.reserve_step(self._model, self.request, billing, self._sink.is_buffered)
+
+    def _handle_pause(self, billing: Billing, attempt: Attempt) -> None:
+        async def extend_attempt() -> None:
+            if await self._reserve_step(billing):
+                await self._chains.growth.extend_attempt(attempt, self._job, self.request.reserved_position_count)
+            else:
+                attempt.end(None)
+
+        task = start_task(extend_attempt())
+        attempt.ended.add_done_callback(lambda _: task.cancel())
 
     async def _wait_for_recomputation(self) -> None:
         """Let a stream that must compute all of its positions again wait for others, as long as it is on time."""
@@ -210,12 +235,18 @@ class Generation:
     async def _wait_for_capacity(self) -> None:
         """A started request can no longer be refused, so it waits for the jobs of a full replacement to end."""
         delay_s = FULL_MEMBER_RETRY_INTERVAL_S * (2 ** (self._policy.failure_count - 1) - 1)
-        with (
-            self._chains.admission.suspend_admission(self.request.manifest.manifest_id),
-            contextlib.suppress(TimeoutError),
-        ):
-            async with asyncio.timeout(delay_s) as self._wait_timeout:
-                await asyncio.Event().wait()
+        request, manifest_id = self.request, self.request.manifest.manifest_id
+        prompt_count = len(request.prompt_token_ids) + len(self.token_ids)
+        sizes = self._model.layout.list_job_sizes(max(request.reserved_position_count, prompt_count), prompt_count)
+        try:
+            with self._chains.admission.suspend_admission(manifest_id), contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    if await self._chains.growth.wait_for_room(manifest_id, sizes):
+                        self._policy.failure_count = 0  # Other requests were the cause, and those end.
+                    else:
+                        await asyncio.sleep(delay_s)
+        finally:
+            self._wait_timeout = None
 
     async def _wait_for_record(self, task: asyncio.Task[None]) -> None:
         try:
@@ -242,6 +273,8 @@ class Generation:
             lambda: policy.abort_error is not None,
         )
         self.first_token_timer.end_phase(Phase.ROUTE)
+        if self.request.reserved_tokens < self.request.max_tokens:
+            attempt.on_pause = functools.partial(self._handle_pause, billing)
         reservation_timer = self._schedule_reservation(attempt)
         if policy.abort_error:
             attempt.end(policy.abort_error)

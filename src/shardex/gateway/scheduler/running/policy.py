@@ -82,6 +82,11 @@ class RequestPolicy(Generic[AttemptT]):
         assert self.state is RequestState.REPLAYING
         self._apply_result(error)
 
+    def truncate_output(self) -> None:
+        """Succeed with the tokens so far, because no further position can be reserved."""
+        assert self.state is RequestState.READY
+        self._apply_result(None)
+
     def reject_output(self, error: ShardexError) -> None:
         """Continue a request whose last tokens were discarded after it succeeded."""
         assert self.state is RequestState.SUCCEEDED

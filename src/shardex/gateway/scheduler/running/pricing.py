@@ -13,11 +13,11 @@ CACHED_POSITIONS_PER_PRICE = 10  # This many cached positions cost as much as a 
 
 
 def compute_max_credit(request: GenerationRequest, has_screen_fee: bool = False) -> int:
-    """Return the cost of `request` if it generates `max_tokens`. A member's first job is always screened."""
+    """Return the cost of `request` if it generates `reserved_tokens`. A member's first job is always screened."""
     content, factor = request.manifest.content, max(_get_price_factor(request), 1 + has_screen_fee)
     return (
         factor
-        * (request.max_position_count - _count_paid_positions(request))
+        * (request.reserved_position_count - _count_paid_positions(request))
         * len(content.blocks)
         * content.credit_per_token
     )

@@ -84,9 +84,9 @@ class Resumption:
     async def _hand_over(self, attempt: Attempt) -> None:
         ticket, count = attempt.ticket, attempt.committed_count
         prefix_ticket = replace(ticket, prompt_token_count=count, max_token_count=count, cached_token_count=count)
-        prefix_ticket = replace(prefix_ticket, prefix_ticket_id=ticket.ticket_id)
+        prefix_ticket = replace(prefix_ticket, prefix_ticket_id=ticket.ticket_id, unreserved_token_count=0)
         layout = attempt.model.layout
-        job_sizes = layout.list_job_sizes(ticket.max_token_count, count + 1)
+        job_sizes = layout.list_job_sizes(attempt.reserved_count, count + 1)
         try:
             members = self._router.select_members(RoutedJob(ticket.manifest_id, job_sizes), attempt.members)
             self._router.create_route(ticket.manifest_id, members, False, False)  # Its links open meanwhile.

@@ -4,8 +4,8 @@ from typing import Any
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.prober import ServiceProber
+from shardex.gateway.scheduler.context_limits import ContextLimits
 from shardex.gateway.scheduler.engine import Engine
-from shardex.gateway.scheduler.serving.context_limits import ContextLimits
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
