@@ -13,23 +13,35 @@ from blake3 import blake3
 
 DIGEST_SIZE_BYTES = 32
 TAG_SIZE_BYTES = 16
+# Creating a keyed hasher costs more than a tag, so the key is a prefix of the input, which BLAKE3 allows because it has
+# no length extension. Only the event loop's thread uses this.
+_tag_hasher = blake3()
 
 
 def compute_tag(job_key: bytes, token_count: int, digests: bytes, branch: int = 0) -> bytes:
     """`digests` is the input digest, then the output digest, of the first `token_count` positions."""
-    return blake3((branch << 32 | token_count).to_bytes(8) + digests, key=job_key).digest(TAG_SIZE_BYTES)
+    return _compute_tags((job_key,), token_count, digests, branch)
 
 
 def find_invalid_tag(
     job_keys: Sequence[bytes], token_count: int, edge_digests: bytes, tags: bytes, branch: int = 0
 ) -> int | None:
     """Return the first block whose tag does not cover its two of the concatenated `edge_digests`."""
-    for index, job_key in enumerate(job_keys):
-        digests = edge_digests[index * DIGEST_SIZE_BYTES : (index + 2) * DIGEST_SIZE_BYTES]
-        tag = tags[index * TAG_SIZE_BYTES : (index + 1) * TAG_SIZE_BYTES]
-        if not compare_digest(tag, compute_tag(job_key, token_count, digests, branch)):
-            return index
-    return None
+    expected_tags = _compute_tags(job_keys, token_count, edge_digests, branch)
+    if compare_digest(tags[: len(expected_tags)], expected_tags):
+        return None
+    stops = range(TAG_SIZE_BYTES, len(expected_tags) + 1, TAG_SIZE_BYTES)
+    return next(index for index, stop in enumerate(stops) if not compare_digest(tags[:stop], expected_tags[:stop]))
+
+
+def _compute_tags(job_keys: Sequence[bytes], token_count: int, edge_digests: bytes, branch: int) -> bytes:
+    header, tags, start, hasher = (branch << 32 | token_count).to_bytes(8), b"", 0, _tag_hasher
+    for job_key in job_keys:
+        hasher.reset()
+        hasher.update(job_key + header + edge_digests[start : start + 2 * DIGEST_SIZE_BYTES])
+        tags += hasher.digest(TAG_SIZE_BYTES)
+        start += DIGEST_SIZE_BYTES
+    return tags
 
 
 def split_digests(digests: bytes) -> list[bytes]:

@@ -39,7 +39,8 @@ class EdgeCopies:
     def __init__(self, model: Model, ticket: Ticket, spool: Spool, witnessed_indices: list[int]) -> None:
         self._layout, self._ticket, self._spool = model.layout, ticket, spool
         self._witnessed_indices = witnessed_indices
-        self._buffers = {index: FileBuffer(spool.directory) for index in (0, model.layout.block_count)}
+        self.first_edge, self.last_edge = FileBuffer(spool.directory), FileBuffer(spool.directory)
+        self._buffers = {0: self.first_edge, model.layout.block_count: self.last_edge}
         if witnessed_indices:
             token_count = ticket.reserved_token_count + ticket.max_rejected_count
             sizes_bytes = (self._get_size_bytes(index, token_count) for index in witnessed_indices)
@@ -53,9 +54,8 @@ class EdgeCopies:
             self._spool.extend_reservation(self._ticket.ticket_id, row_count * row_size_bytes)
 
     def append_payload(self, edge_index: int, payload: bytes) -> None:
-        if edge_index in self._buffers:
-            self._buffers[edge_index].append_bytes(payload)
-        elif edge_index in self._witnessed_indices:
+        """`edge_index` is that of an inner edge."""
+        if edge_index in self._witnessed_indices:
             self._spool.append_parts([(self._ticket.ticket_id, edge_index, payload)])
 
     def discard_rows(self, edge_index: int, row_count: int) -> None:
@@ -118,6 +118,7 @@ class Attempt:
         self._outbox = outbox
         self._handle_token = handle_token
         self._ready_steps: list[Step] = []
+        self._last_edge_index, self._last_member_id = len(members), ticket.member_ids[-1]
         self._hashers: dict[int, Hasher] = {
             index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
         }
@@ -144,7 +145,8 @@ class Attempt:
         )
         cached_payload = array.array("I", token_ids[: self.issued_count]).tobytes()
         self._hashers[0].update(cached_payload)
-        self._copies.append_payload(0, cached_payload)
+        self._first_edge, self._last_edge = self._copies.first_edge, self._copies.last_edge
+        self._first_edge.append_bytes(cached_payload)
         self._issue_tokens(array.array("I", token_ids[self.issued_count :]).tobytes())
         self.on_ready(self)
 
@@ -214,11 +216,12 @@ class Attempt:
 
         `is_checked` says that the step's frame has passed `is_matrix_admissible` for this model.
         """
-        if self.ended.done() or member_id not in self.ticket.member_ids:
+        is_token = edge_index == self._last_edge_index and member_id == self._last_member_id
+        if self.ended.done() or not (is_token or member_id in self.ticket.member_ids):
             return False
-        block_index = self.ticket.member_ids.index(member_id)
+        block_index = edge_index - 1 if is_token else self.ticket.member_ids.index(member_id)
         try:
-            if edge_index != block_index + 1 or edge_index not in self._hashers:
+            if not is_token and (edge_index != block_index + 1 or edge_index not in self._hashers):
                 raise ProtocolError(f"edge_index={edge_index} is not a relayed edge of this member")
             self._accept_step(edge_index, step, is_checked)
         except ProtocolError as error:
@@ -267,9 +270,9 @@ class Attempt:
         self.end(UnavailableError(f"member_id={member_id} failed at block_index={block_index}: {reason}"))
 
     def _accept_step(self, edge_index: int, step: Step, is_checked: bool) -> None:
-        if timer := self._timers.get(edge_index - 1):
+        if self._timers and (timer := self._timers.get(edge_index - 1)):
             timer.record_output(step.position)
-        if edge_index == len(self.members):
+        if edge_index == self._last_edge_index:
             self._accept_token(step)
         else:
             self._relay_step(edge_index, step, is_checked)
@@ -284,7 +287,7 @@ class Attempt:
 
     def _issue_tokens(self, payload: bytes) -> None:
         self._hashers[0].update(payload)
-        self._copies.append_payload(0, payload)
+        self._first_edge.append_bytes(payload)
         self._ready_steps.append(Step(self.ticket.ticket_id, self.issued_count, payload))
         self.issued_count += len(payload) // TOKEN_SIZE_BYTES
         self.issued_at_s = math.inf
@@ -348,21 +351,23 @@ class Attempt:
         return digests
 
     def _accept_token(self, step: Step) -> None:
-        token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
-        row = step.payload
-        if not self.committed_count:
-            row = row[get_trace_size_bytes(self.model.manifest.content, token_count) :]
-        if step.position != token_count - 1 or len(row) != self.model.layout.row_sizes_bytes[-1]:
-            raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")
+        row = payload = step.payload
+        manifest, layout = self.model
+        if self.committed_count:
+            token_count = self.committed_count + 1
+        else:
+            token_count = self.ticket.prompt_token_count
+            row = payload[get_trace_size_bytes(manifest.content, token_count) :]
+        if step.position != token_count - 1 or len(row) != layout.row_sizes_bytes[-1]:
+            raise ProtocolError(f"unexpected token with position={step.position} and {len(payload)} bytes")
         if token_count > self.issued_count:
             raise ProtocolError(f"position={step.position} was not issued")
-        token_bytes, edge_index = step.payload[-TOKEN_SIZE_BYTES:], len(self.members)
-        token_id = int.from_bytes(token_bytes, "little")
-        if token_id >= self.model.manifest.content.architecture.vocabulary_size:
+        token_id = int.from_bytes(row[-TOKEN_SIZE_BYTES:], "little")
+        if token_id >= manifest.content.architecture.vocabulary_size:
             raise ProtocolError(f"token_id={token_id} is outside the vocabulary")
-        self._hashers[edge_index].update(step.payload)
-        self.edge_digests = self._verify_commitments(edge_index, step, token_count)
-        self._copies.append_payload(edge_index, step.payload)
+        self._hashers[self._last_edge_index].update(payload)
+        self.edge_digests = self._verify_commitments(self._last_edge_index, step, token_count)
+        self._last_edge.append_bytes(payload)
         self.committed_count = token_count
         self._release_token(token_id, row)
 
