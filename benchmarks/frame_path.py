@@ -132,9 +132,8 @@ async def measure_token_us(directory, stream_count, chain_count):
         durations_s.append(duration_s)
         ticker._end_tick()
     assert all(len(generation.token_ids) == TOKEN_COUNT for generation, _ in streams)
-    print(
-        f"{stream_count} streams on {chain_count} chains: {1e6 * np.median(durations_s) / stream_count:.1f} us per token"
-    )
+    token_us = 1e6 * np.median(durations_s) / stream_count
+    print(f"{stream_count} streams on {chain_count} chains: {token_us:.1f} us per token")
 
 
 def main():
