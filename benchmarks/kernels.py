@@ -43,7 +43,7 @@ def measure_step(blocks: list[Block], stream_count: int, cached_count: int, toke
     caches = [[block.create_cache(cached_count + token_count) for _ in range(stream_count)] for block in blocks]
 
     def run_step(start_position: int, row_count: int) -> None:
-        payloads = [create_prompt(row_count)] * stream_count
+        payloads = [create_prompt(row_count) for _ in range(stream_count)]  # Equal tokens would share experts.
         for block, block_caches in zip(blocks, caches, strict=True):
             for cache in block_caches:
                 cache.token_count = start_position

@@ -1,22 +1,27 @@
 """Model families on a running co-op with drifting members and a cheater, against transformers."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
 import pytest
 import torch
+from gguf import GGMLQuantizationType
+from transformers import AutoTokenizer
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from tests.model.checkpoints import (
     FAMILY_SETTINGS,
     VOCABULARY_SIZE,
     create_config,
+    load_mxfp4_checkpoint,
     write_checkpoint,
     write_fp8_checkpoint,
     write_mistral3_checkpoint,
 )
-from tests.support import fetch_metric, wait_until
+from tests.model.gguf_files import convert_tensors, create_metadata, write_gguf, write_source
+from tests.support import fetch_metric, run_shardex, wait_until
 
 PROMPT_LENGTH = 80
 # Each family needs five member processes.
@@ -147,3 +152,29 @@ async def test_converted_checkpoint_matches_transformers(start_cluster, tmp_path
             token_ids = response["choices"][0]["token_ids"]
             logits = oracle(torch.tensor([prompt + token_ids[:-1]])).logits[0, PROMPT_LENGTH - 1 :]
             assert logits.argmax(1).tolist() == token_ids
+
+
+async def test_gguf_file_answers_a_chat_as_transformers_does_with_its_fetched_copy(
+    start_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("HF_ASSETS_CACHE", str(tmp_path / "assets"))
+    source, path, copy = write_source(tmp_path / "source", "gpt_oss"), tmp_path / "model.gguf", tmp_path / "copy"
+    metadata = create_metadata(tmp_path / "source", source.config)
+    write_gguf(path, metadata, convert_tensors(source), GGMLQuantizationType.Q8_0)
+    cluster, messages = await start_cluster(member_count=8), [{"role": "user", "content": "Hello!"}]
+    cluster_option = ("--cluster", cluster.cluster_path)
+    await asyncio.to_thread(run_shardex, "publish", path, "--name", "gguf", *cluster_option)
+    await asyncio.to_thread(run_shardex, "fetch", "gguf", "--output-dir", copy, *cluster_option)
+    body = {"model": "gguf", "messages": messages, "max_tokens": 10, "temperature": 0}
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+
+        async def send_request():
+            with contextlib.suppress(ApiError):
+                return await client.post_json(
+                    "/v1/chat/completions", body | {"ignore_eos": True, "return_token_ids": True}
+                )
+
+        token_ids = (await wait_until(send_request))["choices"][0]["token_ids"]
+    prompt = AutoTokenizer.from_pretrained(copy).apply_chat_template(messages, add_generation_prompt=True)["input_ids"]
+    logits = load_mxfp4_checkpoint(copy)(torch.tensor([prompt + token_ids[:-1]])).logits[0, len(prompt) - 1 :]
+    assert logits.argmax(1).tolist() == token_ids

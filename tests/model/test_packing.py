@@ -338,7 +338,7 @@ def test_path_that_is_not_a_directory_is_named(directory):
 @pytest.mark.parametrize("deleted_name", ["config.json", "model.safetensors"])
 def test_gguf_directory_is_refused_by_format(directory, deleted_name):
     (directory / deleted_name).rename(directory / "model-q4_k_m.gguf")
-    with pytest.raises(InvalidInputError, match=r"the GGUF format.*unquantized safetensors"):
+    with pytest.raises(InvalidInputError, match=r"to publish a GGUF file, name that file"):
         pack_directory(directory)
 
 

@@ -20,7 +20,7 @@ from shardex.registry.commands import Command
 
 
 def run_publish(
-    model: Annotated[str, typer.Argument(metavar="HUB_NAME_OR_PATH", help="A safetensors model.")],
+    model: Annotated[str, typer.Argument(metavar="HUB_NAME_OR_PATH", help="A safetensors model or a GGUF file.")],
     cluster_path: ClusterOption,
     name: Annotated[str | None, typer.Option(help="The name that clients use. Default: HUB_NAME_OR_PATH.")] = None,
     block_count: Annotated[int | None, typer.Option("--blocks", help="4 to 8. Default: chosen by size.")] = None,

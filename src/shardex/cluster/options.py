@@ -35,7 +35,7 @@ class LocalClusterOptions(Struct, frozen=True):
     behaviors: tuple[tuple[int, str], ...] = ()  # (member count, specification).
     node_settings: dict[str, Any] = {}  # Configuration keys for every node.
     quantization: Quantization | None = None  # Of every model.
-    model_paths: dict[str, str] = {}  # The absolute path of each directory among `models` and `draft_model`.
+    model_paths: dict[str, str] = {}  # The absolute path of each local one among `models` and `draft_model`.
 
     def __post_init__(self) -> None:
         if self.replica_budget is not None:
@@ -68,7 +68,7 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
         values = {**saved, "replica_budget": None, **given, "data_directory": data_directory}
         values["node_settings"] = saved.get("node_settings", {}) | given.get("node_settings", {})
         given_names = filter(None, [*given.get("models", ()), given.get("draft_model")])
-        given_paths = {name: str(Path(name).absolute()) for name in given_names if Path(name).is_dir()}
+        given_paths = {name: str(Path(name).absolute()) for name in given_names if Path(name).exists()}
         values["model_paths"] = saved.get("model_paths", {}) | given_paths
         return msgspec.convert(values, LocalClusterOptions, dec_hook=lambda _, value: Path(value))
     except msgspec.DecodeError as error:

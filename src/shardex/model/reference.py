@@ -17,12 +17,11 @@ from shardex.manifest.schema import (
 )
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import TOKEN_DTYPE, Array
-from shardex.model.checkpoints.checkpoint import map_tensors, open_checkpoint
+from shardex.model.checkpoints.checkpoint import map_tensors, open_checkpoint, quantize_checkpoint
 from shardex.model.checkpoints.input_range import select_input_range
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layout import partition_layers
-from shardex.model.quantization import quantize_values, select_group_dtype
 
 # Covers the drift of a whole chain at the default drift bound, which docs/tolerance.md gives.
 DEFAULT_LOGIT_MARGIN = 2e-3
@@ -52,11 +51,9 @@ def open_model(
         eos_token_ids=checkpoint.config.eos_token_ids,
         credit_per_token=1,
     )
-    tensors = map_tensors(checkpoint, checkpoint.tensors)
-    for name, values in tensors.items():
-        if quantization and (group_dtype := select_group_dtype(quantization, name, values.shape)) is not None:
-            tensors[name] = quantize_values(values, group_dtype)
-    return manifest.replace_kv_dtype(kv_dtype), tensors
+    if quantization:
+        checkpoint = quantize_checkpoint(checkpoint, quantization)
+    return manifest.replace_kv_dtype(kv_dtype), map_tensors(checkpoint, checkpoint.tensors)
 
 
 def encode_tokens(token_ids: Sequence[int]) -> bytes:

@@ -49,9 +49,8 @@ async def export_model(
             path.touch()
         await node.swarm.export(manifest, output_paths, on_progress)
         node.trust.require(manifest)
-        if manifest.content.contract.quantization:
-            for block in manifest.content.blocks:
-                await asyncio.to_thread(_dequantize_file, directory / block.file.path)
+        for block in manifest.content.blocks:
+            await asyncio.to_thread(_dequantize_file, directory / block.file.path)
         write_atomically(directory / INDEX_FILE_NAME, _encode_index(manifest.content, directory))
         (directory / INDEX_FILE_NAME).chmod((directory / files[0].path).stat().st_mode)
         directory.rename(output_directory)
@@ -75,8 +74,10 @@ def _create_staging_directory(output_directory: Path) -> Iterator[Path]:
 
 
 def _dequantize_file(path: Path) -> None:
-    """Replace every tensor but MXFP4's by its exact float32 values, because transformers cannot read Q8_0 or Q4_0."""
+    """Transformers cannot read Q8_0 or Q4_0, so a file with them gets exact float32 values, except for MXFP4."""
     tensors = read_tensors(np.memmap(path, mode="r").data)
+    if not any(tensor.dtype.names for tensor in tensors.values()):
+        return
     path.unlink()  # The mapping keeps the content.
     with path.open("wb") as file:
         dtypes = {name: "U8" if name.endswith(MXFP4_SUFFIXES) else "F32" for name in tensors}

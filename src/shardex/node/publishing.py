@@ -132,7 +132,7 @@ async def _hash_in_thread(function: Callable[[Callable[[int, int], None]], T], o
 
 
 def _read_modification_times(directory: Path) -> dict[Path, int]:
-    paths = [*directory.glob("*.safetensors"), *list_metadata_paths(directory)]
+    paths = [*directory.glob("*.safetensors"), *directory.glob("*.gguf"), *list_metadata_paths(directory)]
     return {path: path.stat().st_mtime_ns for path in paths if path.exists()}
 
 

@@ -8,24 +8,23 @@ import msgspec
 import numpy as np
 
 from shardex.errors import InvalidInputError
+from shardex.manifest.schema import CHUNK_SIZE_BYTES, Quantization
 from shardex.model.arrays import Array
 from shardex.model.checkpoints import safetensors_format
 from shardex.model.checkpoints.huggingface_config import ModelConfig, describe_missing_files, read_config, read_json
-from shardex.model.checkpoints.packed_file import Extent, Fp8Scales
+from shardex.model.checkpoints.packed_file import Extent, Fp8Scales, StoredTensor
 from shardex.model.families import FAMILIES
+from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
+from shardex.model.quantization import select_group_dtype
 
 WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
+GGUF_LINK_NAME = "shardex-weights.gguf"  # In a directory from `gguf_input`.
 # Old checkpoints store this buffer; transformers ignores it and derives it from config.json.
 _IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
 _SCALE_SUFFIX = "_scale_inv"  # Follows the name of an FP8 matrix.
 _TEXT_MODEL_PREFIXES = ("language_model.", "model.language_model.", "lm_head.")  # In a multimodal checkpoint.
-
-
-class StoredTensor(NamedTuple):
-    extent: Extent  # Its `tensor_name` is that in the file, which may differ from the name in a block.
-    shape: tuple[int, ...]
 
 
 class Checkpoint(NamedTuple):
@@ -40,6 +39,10 @@ class _Index(msgspec.Struct):
 def open_checkpoint(directory: Path) -> Checkpoint:
     """Raise InvalidInputError, naming the file, setting or tensor, unless a block computes this model correctly."""
     config = read_config(directory)
+    if (link := directory / GGUF_LINK_NAME).is_symlink():
+        from shardex.model.checkpoints.gguf_input.tensors import locate_gguf_tensors  # Only publishers need gguf.
+
+        return Checkpoint(config, locate_gguf_tensors(directory / link.readlink(), config.architecture))
     tensors: dict[str, StoredTensor] = {}
     for file_name in _list_weight_files(directory):
         for tensor in _locate_tensors(directory / file_name, allows_fp8=config.fp8_block_shape is not None):
@@ -68,18 +71,36 @@ def open_checkpoint(directory: Path) -> Checkpoint:
     return Checkpoint(config, tensors)
 
 
+def quantize_checkpoint(checkpoint: Checkpoint, quantization: Quantization) -> Checkpoint:
+    """Return a checkpoint whose matrices are quantized as they are read."""
+    tensors = {
+        name: StoredTensor(extent.replace_group_dtype(select_group_dtype(quantization, name, shape)), shape)
+        for name, (extent, shape) in checkpoint.tensors.items()
+    }
+    return Checkpoint(checkpoint.config, tensors)
+
+
 def map_tensors(checkpoint: Checkpoint, names: Iterable[str]) -> dict[str, Array]:
-    """Return tensors by their names in a block: memory-mapped or, if they are stored in FP8, dequantized."""
+    """Return tensors by their names in a block: memory-mapped, unless they need a conversion."""
     tensors = {name: checkpoint.tensors[name] for name in names}
     files = {path: np.memmap(path, mode="r") for path in {tensor.extent.path for tensor in tensors.values()}}
     arrays: dict[str, Array] = {}
     for name, (extent, shape) in tensors.items():
-        if extent.scales:
-            extent.read_into(content := memoryview(bytearray(extent.size_bytes)), 0)
+        if extent.scales or extent.values or extent.group_dtype:
+            content = memoryview(bytearray(extent.packed_size_bytes))
+            for offset in range(0, len(content), CHUNK_SIZE_BYTES):
+                extent.read_into(content[offset : offset + CHUNK_SIZE_BYTES], offset)
         else:
             content = files[extent.path].data[extent.offset : extent.offset + extent.size_bytes]
-        arrays[name] = safetensors_format.view_tensor(content, name, extent.dtype, shape)
+        arrays[name] = safetensors_format.view_tensor(content, name, *get_packed_form(extent, shape))
     return arrays
+
+
+def get_packed_form(extent: Extent, shape: tuple[int, ...]) -> tuple[str, tuple[int, ...]]:
+    """Return the dtype and the shape that a block's file states for a tensor."""
+    if extent.group_dtype is None:
+        return extent.dtype, shape
+    return safetensors_format.QUANTIZED_DTYPE_NAME, (shape[0], shape[1] // GROUP_SIZE, extent.group_dtype.itemsize)
 
 
 def _list_weight_files(directory: Path) -> list[str]:

@@ -1,4 +1,4 @@
-"""Locating a model that is given as a directory or as a name on the Hugging Face Hub."""
+"""Locating a model that is given as a directory, as a GGUF file, or as the name of either on the Hugging Face Hub."""
 
 import glob
 from pathlib import Path
@@ -20,6 +20,8 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
     path = Path(hub_name_or_path).expanduser()
     if path.is_dir():
         return path.resolve()
+    if path.suffix == ".gguf":
+        return _resolve_gguf_file(path, is_offline)
     if path.exists():
         raise NotFoundError(f"model={hub_name_or_path!r} is a file; expected the directory that holds config.json")
     # An unsupported model is refused before its weights are downloaded.
@@ -29,6 +31,18 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
     if (directory / WEIGHTS_FILE_NAME).exists() or not (directory / INDEX_FILE_NAME).exists():
         return directory  # Like transformers, prefer the single file to an index, which may be stale.
     return _download_files(hub_name_or_path, [*patterns, *map(glob.escape, read_index(directory))], is_offline)
+
+
+def _resolve_gguf_file(path: Path, is_offline: bool) -> Path:
+    """Unless it exists, `path` is OWNER/REPOSITORY/FILE on the Hub."""
+    from shardex.model.checkpoints.gguf_input.directory import create_gguf_directory  # Only publishers need gguf.
+    from shardex.model.checkpoints.gguf_input.reader import SPLIT_PATTERN
+
+    if not path.exists() and not path.is_absolute() and len(path.parts) > 2:
+        hub_name, file_name = "/".join(path.parts[:2]), "/".join(path.parts[2:])
+        pattern = SPLIT_PATTERN.sub(r"-?????-of-\2.gguf", glob.escape(file_name))
+        path = _download_files(hub_name, [pattern], is_offline) / file_name
+    return create_gguf_directory(path)
 
 
 def _download_files(hub_name: str, patterns: list[str], is_offline: bool) -> Path:

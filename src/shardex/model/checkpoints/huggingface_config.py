@@ -168,8 +168,8 @@ def describe_missing_files(directory: Path) -> str:
     """Return the likely reason why a model's files are missing, and the alternative."""
     advice = f"if the model_type is one of {_MODEL_TYPES}, {_UNQUANTIZED_ADVICE}"
     if any(directory.glob("*.gguf")):
-        return f"the GGUF format is not supported: {advice}"
-    return f"formats such as GGUF and pickle (.bin) are not supported: {advice}"
+        return "to publish a GGUF file, name that file"
+    return f"for a GGUF file, name it, as in OWNER/REPOSITORY/FILE.gguf; pickle (.bin) is not supported: {advice}"
 
 
 def read_json(path: Path, value_type: type[ValueT]) -> ValueT:

@@ -11,7 +11,8 @@ from shardex.errors import InvalidInputError
 from shardex.manifest import limits
 from shardex.manifest.schema import Manifest, NumericContract
 from shardex.model.arrays import Array
-from shardex.model.checkpoints.checkpoint import Checkpoint, StoredTensor, map_tensors
+from shardex.model.checkpoints.checkpoint import Checkpoint, map_tensors
+from shardex.model.checkpoints.packed_file import StoredTensor
 from shardex.model.checkpoints.safetensors_format import VALUE_DTYPES
 from shardex.model.execution.layer import ReferenceRun, apply_layer
 from shardex.model.execution.routing import Router
@@ -97,7 +98,11 @@ def _compute_rms(rows: Array) -> Array:
 
 def _read_rows(tensor: StoredTensor) -> Iterator[Array]:
     """Yield the tensor's rows in tiles, as float64, in which no square underflows."""
-    extent, column_count, dtype = tensor.extent, tensor.shape[-1], VALUE_DTYPES[tensor.extent.dtype]
+    extent, column_count, dtype = (
+        tensor.extent.replace_group_dtype(None),
+        tensor.shape[-1],
+        VALUE_DTYPES[tensor.extent.dtype],
+    )
     tile_size_bytes = max(1, _MAX_TILE_VALUE_COUNT // column_count) * column_count * dtype.itemsize
     for offset in range(0, extent.size_bytes, tile_size_bytes):
         content = bytearray(min(tile_size_bytes, extent.size_bytes - offset))

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +10,7 @@ import ml_dtypes
 import numpy as np
 
 from shardex.errors import InvalidInputError
-from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE
+from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
 from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, VALUE_DTYPES, are_values_finite
 from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.quantization import MAX_MXFP4_SCALE, quantize_values
@@ -26,6 +26,18 @@ class Fp8Scales(NamedTuple):
     column_count: int  # Of the matrix.
 
 
+class RowReader(NamedTuple):
+    """A tensor whose rows are not one range of a file."""
+
+    row_size_bytes: int
+    read_rows: Callable[[Array], Array]  # Takes their indices.
+
+    def read_into(self, view: memoryview, offset: int) -> None:
+        first_row, remainder = divmod(offset, self.row_size_bytes)
+        rows = self.read_rows(np.arange(first_row, -(-(offset + len(view)) // self.row_size_bytes)))
+        view[:] = rows.tobytes()[remainder : remainder + len(view)]
+
+
 class Extent(NamedTuple):
     """A byte range of a source file. `tensor_name` and `dtype` are empty unless it holds a tensor."""
 
@@ -37,6 +49,11 @@ class Extent(NamedTuple):
     group_dtype: np.dtype[np.void] | None = None  # If set, the tensor is quantized as it is read.
     # If set, the source holds FP8 codes, which are read as the bfloat16 values that `size_bytes` and `dtype` describe.
     scales: Fp8Scales | None = None
+    values: RowReader | None = None  # If set, it replaces the byte range.
+    groups: RowReader | None = None  # If set, it supplies the same values in `group_dtype`.
+
+    def replace_group_dtype(self, group_dtype: np.dtype[np.void] | None) -> "Extent":
+        return self if group_dtype is self.group_dtype else self._replace(group_dtype=group_dtype, groups=None)
 
     @property
     def packed_size_bytes(self) -> int:
@@ -51,9 +68,13 @@ class Extent(NamedTuple):
             return
         first_group, remainder = divmod(offset, self.group_dtype.itemsize)
         group_count = -(-(remainder + len(view)) // self.group_dtype.itemsize)
-        values = np.empty((group_count, GROUP_SIZE), VALUE_DTYPES[self.dtype])
-        self._read_source(values.reshape(-1).view(np.uint8).data, first_group * values.strides[0])
-        groups = quantize_values(values.reshape(1, -1), self.group_dtype)  # gguf loops in Python over every 16 rows.
+        if self.groups:
+            groups = np.empty(group_count, self.group_dtype)
+            self.groups.read_into(groups.view(np.uint8).data, first_group * groups.itemsize)
+        else:
+            values = np.empty((group_count, GROUP_SIZE), VALUE_DTYPES[self.dtype])
+            self._read_source(values.reshape(-1).view(np.uint8).data, first_group * values.strides[0])
+            groups = quantize_values(values.reshape(1, -1), self.group_dtype)  # gguf loops over every 16 rows.
         if not np.isfinite(groups["scale"]).all():
             raise InvalidInputError(
                 f"{self.path}: tensor {self.tensor_name} holds a NaN or a value too large to quantize"
@@ -61,7 +82,9 @@ class Extent(NamedTuple):
         view[:] = groups.tobytes()[remainder : remainder + len(view)]
 
     def _read_source(self, view: memoryview, offset: int) -> None:
-        if self.scales is None:
+        if self.values:
+            self.values.read_into(view, offset)
+        elif self.scales is None:
             self._read_file(view, offset)
         else:
             self._read_dequantized(self.scales, view, offset)
@@ -93,6 +116,11 @@ class Extent(NamedTuple):
             raise InvalidInputError(f"{self.path}: {error.strerror}") from None
         if read_size_bytes != len(view):
             raise InvalidInputError(f"{self.path} was truncated while it was being published")
+
+
+class StoredTensor(NamedTuple):
+    extent: Extent  # Its `tensor_name` is that in the file, which may differ from the name in a block.
+    shape: tuple[int, ...]
 
 
 class PackedFile:

@@ -31,15 +31,13 @@ from shardex.manifest.schema import (
     WireDtype,
 )
 from shardex.manifest.signing import sign_manifest
-from shardex.model.checkpoints.checkpoint import Checkpoint, open_checkpoint
+from shardex.model.checkpoints.checkpoint import Checkpoint, get_packed_form, open_checkpoint, quantize_checkpoint
 from shardex.model.checkpoints.generation_config import check_generation_settings
 from shardex.model.checkpoints.huggingface_config import read_json
 from shardex.model.checkpoints.input_range import fit_contract_to_sample, select_input_range
 from shardex.model.checkpoints.packed_file import Extent, PackedFile
-from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, QUANTIZED_DTYPE_NAME, encode_header
-from shardex.model.kernels.program import GROUP_SIZE
+from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, encode_header
 from shardex.model.layout import get_tensor_shapes, partition_layers
-from shardex.model.quantization import select_group_dtype
 from shardex.model.text.isolated_tokenizer import check_tokenizer_files
 from shardex.model.text.tokenizer import TOKENIZER_FILE_PATHS
 from shardex.model.text.tokenizer_config import TEMPLATE_DIRECTORY_NAME
@@ -332,13 +330,11 @@ def _open_draft_model(draft_directory: Path, directory: Path) -> tuple[Architect
 def _create_block_file(checkpoint: Checkpoint, layers: range, contract: NumericContract) -> PackedFile:
     entries: dict[str, tuple[str, tuple[int, ...]]] = {}
     extents: dict[str, Extent] = {}
+    if contract.quantization:
+        checkpoint = quantize_checkpoint(checkpoint, contract.quantization)
     for name in get_tensor_shapes(checkpoint.config.architecture, layers):
         extent, shape = checkpoint.tensors[name]
-        entries[name] = extent.dtype, shape
-        group_dtype = select_group_dtype(contract.quantization, name, shape) if contract.quantization else None
-        if group_dtype is not None:
-            entries[name] = QUANTIZED_DTYPE_NAME, (shape[0], shape[1] // GROUP_SIZE, group_dtype.itemsize)
-        extents[name] = extent._replace(group_dtype=group_dtype)
+        entries[name], extents[name] = get_packed_form(extent, shape), extent
     # Wider items come first, so that every tensor is aligned to its item size.
     names = sorted(entries, key=lambda name: -ITEM_SIZES_BYTES[entries[name][0]])
     return PackedFile(encode_header({name: entries[name] for name in names}), [extents[name] for name in names])
