@@ -143,7 +143,12 @@ def test_cooperative_is_built_by_commands_alone(tmp_path, monkeypatch):
         assert status["network"].startswith("links directly with most peers")
         assert json.loads(run_shardex("balance", *member_cluster, "--json"))["balance"] == 50000
         (example,) = re.findall(r"```python\n(.*?)```", VOLUNTEER_GUIDE.read_text(), re.DOTALL)
-        subprocess.run([sys.executable, "-c", example], env={**os.environ, "HOME": str(tmp_path)}, check=True)
+        with subprocess.Popen([*COMMAND, "proxy", *member_cluster, "--port", "0"], stdout=subprocess.PIPE) as proxy:
+            try:
+                example = example.replace("http://127.0.0.1:8420", proxy.stdout.readline().split()[-1].decode())
+                subprocess.run([sys.executable, "-c", example], check=True)
+            finally:
+                proxy.terminate()
         poll_until(lambda: json.loads(read_url(f"{api_url}/v1/balance", member_key))["spent_credit"] > 0)
         assert "of example" in status["block"]
         run_shardex("api-key", "delete", api_key, *cluster)

@@ -21,6 +21,25 @@ MARKUP = "<img src=x onerror=document.title='injected'>"
 BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 TIMEOUT_MS = 60_000
 WIDTHS = (1280, 390)
+# Answers are greedy, and the first response breaks within an event, after 3,000 bytes.
+BREAKING_FETCH_SCRIPT = """
+const originalFetch = fetch;
+let remainingCount = 3000;
+window.fetch = async (path, options) => {
+  if (!path.endsWith("completions")) return originalFetch(path, options);
+  const body = JSON.stringify({ ...JSON.parse(options.body), temperature: 0, ignore_eos: true });
+  const response = await originalFetch(path, { ...options, body });
+  if (remainingCount <= 0) return response;
+  const transform = async (chunk, controller) => {
+    controller.enqueue(chunk.slice(0, remainingCount));
+    if ((remainingCount -= chunk.length) > 0) return;
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    throw new TypeError("network error");
+  };
+  return new Response(response.body.pipeThrough(new TransformStream({ transform })), response);
+};
+0
+"""
 
 
 @pytest.fixture(scope="module")
@@ -123,6 +142,30 @@ async def test_answer_can_be_stopped_and_retried_and_shows_its_cost(cluster, pag
         await send_message(page, "Again")
         await expect(footers).to_contain_text(["credit"])
         assert [len(body["messages"]) for body in bodies] == [1, 3, 3, 1]
+
+
+async def test_answer_continues_after_a_broken_connection(cluster, pages):
+    page, last_event_ids, texts = pages[0], [], []
+
+    async def answer_request(route):
+        last_event_ids.append(route.request.headers.get("last-event-id"))
+        await (route.abort() if len(last_event_ids) == 2 else route.continue_())
+
+    await page.route("**/v1/chat/completions", answer_request)
+    await page.evaluate(BREAKING_FETCH_SCRIPT)
+    await enter_key(page, cluster.description.api_key)
+    for _ in range(2):
+        await send_message(page, "Hello", 50)
+        await expect(page.locator("#transcript small")).to_contain_text(["credit · balance"])
+        texts.append(await page.inner_text(".assistant"))
+        await page.click("#chat-new")
+    resumed, expected = (text.partition(" · ")[0] for text in texts)
+    assert resumed == expected and [bool(each and "0:" in each) for each in last_event_ids] == [
+        False,
+        True,
+        True,
+        False,
+    ]
 
 
 def encode_stream(texts, **last_fields):

@@ -12,6 +12,7 @@ from shardex.cli.options import ApiKeyOption, ClusterOption, run_async
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.description import read_cluster_file
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
+from shardex.proxy.upstream import ResumingClient
 
 LOOKUP_TIMEOUT_S = 15.0
 LOOKUP_ATTEMPT_COUNT = 20
@@ -41,7 +42,7 @@ def run_chat(
     }
 
     async def send_message(content: str) -> None:
-        async with ApiClient(
+        async with ResumingClient(
             description.api_urls, api_key or description.api_key, description.api_authority_pem
         ) as client:
             parameters["model"] = parameters["model"] or await _find_default_model(client)
@@ -122,6 +123,8 @@ async def _describe_cost(client: ApiClient, request_id: str, provenance: dict[st
     try:
         record, qualifier = await asyncio.wait_for(client.get_json(f"/v1/requests/{request_id}"), LOOKUP_TIMEOUT_S), ""
     except (ShardexError, TimeoutError):
+        if provenance["jobs"] is None:
+            return f"cost unknown, request {request_id}"
         record, qualifier = provenance, "at most "
     return _format_cost(record, qualifier)
 

@@ -15,6 +15,7 @@ COMMANDS = {
     "up": "up:run_local_cluster",
     "demo": "demo:run_demo",
     "chat": "chat:run_chat",
+    "proxy": "proxy:run_proxy",
     "status": "status:show_status",
     "balance": "status:show_balance",
     "publish": "models:run_publish",

@@ -2,15 +2,19 @@
 
 The proxy, `shardex chat` and the load generator share this, and each brings its own HTTP connections.
 
-- A gateway is probed while it has requests. One that fails a probe, is slow to answer it, or has just broken a
-  connection, gets new requests only if all others have been tried.
+- A gateway is probed while it has requests. One that is slow to answer, or has just broken a connection, is unhealthy,
+  and gets a new request only once all others were tried. So does one that says it is not ready, unless most say so:
+  the rest could not take their load.
 - A lost machine closes no connection. So a gateway that has sent nothing for HANG_TICK_COUNT ticks, and owes a probe,
   loses its held requests to the others.
 - A new request tries each gateway once, and gives up after MAX_REFUSAL_COUNT answers of 503. An interrupted one keeps
   trying for as long as its stream is held.
+- A stream survives the loss of its front end or of its scheduler, but not of both. So a gateway that would share its
+  machine with the scheduler may send a held request on, with 421, while another gateway is healthy.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Awaitable, Callable, Iterable
 from http import HTTPStatus
@@ -18,9 +22,10 @@ from typing import Self
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
+from shardex.gateway.frontend.event_ids import REDIRECT_HEADER
 from shardex.proxy.events import EventJoiner
 
-PROBE_PATH = "/healthz"
+PROBE_PATH = "/readyz"
 TICK_S = 0.25  # Ticks are counted and not timed, so that a pause of this process moves no request.
 PROBE_TICK_COUNT = 4  # Between probes.
 IDLE_PROBE_TICK_COUNT = 20  # Between the probes of an unhealthy gateway without requests.
@@ -28,10 +33,16 @@ SLOW_TICK_COUNT = 4
 HANG_TICK_COUNT = 12
 PROBE_TIMEOUT_TICK_COUNT = 80  # The requests of a silent gateway then end, even if no other is healthy.
 MAX_REFUSAL_COUNT = 3  # Most causes of a 503 are the same at every gateway.
+MAX_REDIRECT_COUNT = 3
 MAX_INTERRUPTION_COUNT = 64
 RESUME_TIMEOUT_S = 30.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
+_BUSY_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
+
+
+# It makes one request with the given further headers, receives its whole response, and returns the status.
+Send = Callable[["Gateway", dict[str, str]], Awaitable[int]]
 
 
 class ConnectError(UnavailableError):
@@ -43,11 +54,20 @@ class DisconnectedError(UnavailableError):
 
 
 class Gateway:
-    __slots__ = ("idle_tick_count", "is_healthy", "probe", "request_count", "silent_tick_count", "timeouts", "url")
+    __slots__ = (
+        "idle_tick_count",
+        "is_healthy",
+        "is_ready",
+        "probe",
+        "request_count",
+        "silent_tick_count",
+        "timeouts",
+        "url",
+    )
 
     def __init__(self, url: str) -> None:
         self.url = url
-        self.is_healthy = True
+        self.is_healthy = self.is_ready = True
         self.request_count = 0
         self.silent_tick_count = 0  # Whoever receives bytes from it sets this to 0.
         self.idle_tick_count = 0  # Since its last probe began.
@@ -74,70 +94,91 @@ class GatewayPool:
         await asyncio.gather(*probes, return_exceptions=True)
 
     def set_urls(self, urls: Iterable[str]) -> None:
-        """A gateway that is not listed stays until it has no request."""
+        """A new gateway is avoided until it answers a probe. One that is not listed stays until it has no request."""
         new_urls = dict.fromkeys(urls)
         kept = [each for each in self._gateways if each.url in new_urls or each.request_count or each.probe]
-        self._gateways = kept + [Gateway(url) for url in new_urls if url not in {each.url for each in kept}]
+        added = [Gateway(url) for url in new_urls.keys() - {each.url for each in kept}]
+        for gateway in added:
+            gateway.is_healthy, gateway.idle_tick_count = False, IDLE_PROBE_TICK_COUNT
+        self._gateways = kept + added
 
     async def send_request(
-        self, send: Callable[[Gateway], Awaitable[int]], joiner: EventJoiner, seed: int | None = None
+        self, send: Send, joiner: EventJoiner, seed: int | None = None, is_repeatable: bool = True
     ) -> int:
         """Return the status of the last response. Raise ConnectError or DisconnectedError if there is none.
 
-        `send` makes one request with `joiner.get_headers()`, receives its whole response, and returns the status.
-        Given `seed` and the gateways' health, the order of the gateways is fixed.
+        `seed` and the gateways' health determine their order. Without `is_repeatable`, a 503 is final.
         """
         seed = random.getrandbits(63) if seed is None else seed
-        tried: set[Gateway] = set()
-        status = refusal_count = 0
-        deadline_s, delay_s = 0.0, MIN_RETRY_DELAY_S
+        deadline_s, delay_s = -math.inf, MIN_RETRY_DELAY_S
         while True:
-            tried.add(gateway := self._select_gateway(seed, tried))
-            is_last = tried.issuperset(self._gateways) if len(tried) >= len(self._gateways) else False
             try:
-                status = await self._try_gateway(gateway, send, bool(joiner.hold_key))
+                status = await self._try_gateways(send, joiner, seed, MAX_REFUSAL_COUNT if is_repeatable else 1)
+                if not (joiner.has_events and status in _BUSY_STATUSES and get_monotonic_s() < deadline_s):
+                    return status
             except ConnectError:
-                if is_last and get_monotonic_s() >= deadline_s:
-                    if status:
-                        return status
+                if get_monotonic_s() >= deadline_s:
                     raise
             except DisconnectedError:
                 if not joiner.hold_key or joiner.interruption_count >= MAX_INTERRUPTION_COUNT:
                     raise
                 joiner.interrupt_response()
-                status = refusal_count = 0
-                deadline_s, delay_s = get_monotonic_s() + RESUME_TIMEOUT_S, MIN_RETRY_DELAY_S
+                if get_monotonic_s() >= deadline_s:
+                    delay_s = MIN_RETRY_DELAY_S
+                deadline_s = get_monotonic_s() + RESUME_TIMEOUT_S
+            await asyncio.sleep(delay_s * random.random())
+            seed, delay_s = random.Random(seed).getrandbits(63), min(2 * delay_s, MAX_RETRY_DELAY_S)
+
+    async def _try_gateways(self, send: Send, joiner: EventJoiner, seed: int, max_refusal_count: int) -> int:
+        """Try each gateway once, until one answers or breaks the connection."""
+        is_held, refusal_count = bool(joiner.hold_key), 0
+        tried: set[Gateway] = set()
+        redirected: list[Gateway] = []  # They may be tried again, without REDIRECT_HEADER.
+        error: ConnectError | None = None
+        while gateway := self._select_gateway(seed, tried, redirected):
+            headers = joiner.get_headers()
+            if (
+                is_held
+                and gateway not in redirected
+                and len(redirected) < MAX_REDIRECT_COUNT
+                and len(self._gateways) > 1
+            ):
+                headers[REDIRECT_HEADER] = "1"
+            try:
+                status = await self._try_gateway(gateway, send, headers, is_held)
+            except ConnectError as cause:
+                error = cause
             else:
+                if status == HTTPStatus.MISDIRECTED_REQUEST and REDIRECT_HEADER in headers:
+                    redirected.append(gateway)
+                    continue
                 refusal_count += 1
-                if joiner.has_events:
-                    is_busy = status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
-                    if not is_busy or get_monotonic_s() >= deadline_s:
-                        return status
-                    is_last = True
-                elif status != HTTPStatus.SERVICE_UNAVAILABLE or is_last or refusal_count >= MAX_REFUSAL_COUNT:
+                if status != HTTPStatus.SERVICE_UNAVAILABLE or refusal_count >= max_refusal_count:
                     return status
-            if is_last:
-                await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
-                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
-                if tried.issuperset(self._gateways):
-                    tried.clear()
+            tried.add(gateway)
+        if error and not refusal_count:
+            raise ConnectError(f"no gateway is reachable: {error}")
+        return HTTPStatus.SERVICE_UNAVAILABLE
 
-    def _select_gateway(self, seed: int, tried: set[Gateway]) -> Gateway:
+    def _select_gateway(self, seed: int, tried: set[Gateway], redirected: list[Gateway]) -> Gateway | None:
         gateway = self._gateways[seed % len(self._gateways)]
-        if gateway.is_healthy and gateway not in tried:
+        if gateway.is_healthy and gateway.is_ready and not (tried or redirected):
             return gateway
-        candidates = [each for each in self._gateways if each not in tried] or self._gateways
-        candidates = [each for each in candidates if each.is_healthy] or candidates
-        return candidates[seed // len(self._gateways) % len(candidates)]
+        candidates = [each for each in self._gateways if each not in tried]
+        healthy = [each for each in candidates if each.is_healthy]
+        if 2 * len(ready := [each for each in healthy if each.is_ready]) >= len(healthy):
+            healthy = ready
+        candidates = [each for each in healthy if each not in redirected] or healthy or candidates
+        return candidates[seed // len(self._gateways) % len(candidates)] if candidates else None
 
-    async def _try_gateway(self, gateway: Gateway, send: Callable[[Gateway], Awaitable[int]], is_held: bool) -> int:
+    async def _try_gateway(self, gateway: Gateway, send: Send, headers: dict[str, str], is_held: bool) -> int:
         gateway.request_count += 1
         timeout = asyncio.timeout(None)
         try:
             async with timeout:
                 if is_held:
                     gateway.timeouts.add(timeout)
-                return await send(gateway)
+                return await send(gateway, headers)
         except TimeoutError:
             raise DisconnectedError(f"{gateway.url} does not answer") from None
         except (ConnectError, DisconnectedError):
@@ -154,7 +195,7 @@ class GatewayPool:
             if gateway.probe:
                 gateway.silent_tick_count += 1
                 self._check_probe(gateway, gateway.probe)
-            elif gateway.request_count or not gateway.is_healthy:
+            elif gateway.request_count or not (gateway.is_healthy and gateway.is_ready):
                 gateway.silent_tick_count = min(gateway.silent_tick_count + 1, PROBE_TICK_COUNT)
                 if gateway.idle_tick_count >= (PROBE_TICK_COUNT if gateway.request_count else IDLE_PROBE_TICK_COUNT):
                     gateway.idle_tick_count, gateway.probe = 0, asyncio.create_task(self._run_probe(gateway))
@@ -172,7 +213,7 @@ class GatewayPool:
     async def _run_probe(self, gateway: Gateway) -> None:
         try:
             status = await self._probe_gateway(gateway.url)
-            gateway.is_healthy = status == HTTPStatus.OK and gateway.idle_tick_count < SLOW_TICK_COUNT
+            gateway.is_healthy, gateway.is_ready = gateway.idle_tick_count < SLOW_TICK_COUNT, status == HTTPStatus.OK
             gateway.silent_tick_count = 0
         except (ConnectError, DisconnectedError):  # A gateway that drains refuses connections, and keeps its streams.
             gateway.is_healthy = False

@@ -74,7 +74,7 @@ class RequestResult(Struct, gc=False):
     job_credits: tuple[int, ...] = ()
     credit: int = 0
     api_url: str = ""  # The gateway that was tried last.
-    try_count: int = 0  # HTTP requests, and connections that failed.
+    try_count: int = 0  # HTTP requests other than redirected ones, and connections that failed.
     interruption_count: int = 0  # Lost connections after which it tried to resume.
     measured_token_count: int = 0  # The tokens that arrived from time 0 until the end of a steady run.
 
@@ -188,7 +188,7 @@ class _Exchange:
     def _get_elapsed_s(self) -> float:
         return time.monotonic() - self._scheduled_s
 
-    async def _post_request(self, gateway: Gateway) -> int:
+    async def _post_request(self, gateway: Gateway, headers: dict[str, str]) -> int:
         result, joiner, error_parts = self._result, self._joiner, []
 
         def handle_body(status: int, received: bytes) -> None:
@@ -200,9 +200,10 @@ class _Exchange:
 
         result.api_url, result.try_count = gateway.url, result.try_count + 1
         status = await self._pools[gateway.url].post_body(
-            "/v1/completions", self._encode_body(), self._api_key, handle_body, joiner.get_headers()
+            "/v1/completions", self._encode_body(), self._api_key, handle_body, headers
         )
-        self._error_body = b"".join(error_parts)
+        self._error_body = b"".join(error_parts) if status != 421 else self._error_body
+        result.try_count -= status == 421
         self._handle_events(joiner.end_response())
         return status
 

@@ -188,6 +188,8 @@ class CompletionRoutes:
         async def serve(link: SchedulerLink) -> web.StreamResponse:
             nonlocal prepared
             link.require_reachable(is_attaching=bool(held and held.links))
+            if held:
+                self._holds.require_separation(held, link)
             if link.is_local and not prepared:  # An early refusal saves encoding the prompt.
                 self._scheduler.require_capacity(manifest.manifest_id, caller.account_id)
             prepared = prepared or await prepare_input()
@@ -208,7 +210,9 @@ class CompletionRoutes:
                     await self._holds.find_links(held, manifest, len(prepared.prompts) * (parameters.n or 1))
                     if held.links:
                         return await serve(next(iter(held.links.values())))
-                return await self._dispatcher.dispatch_request(manifest, caller.account_id, parameters, serve)
+                return await self._dispatcher.dispatch_request(
+                    manifest, caller.account_id, parameters, serve, bool(held)
+                )
         except ContextLengthError as error:
             if isinstance(parameters, ChatParameters):
                 raise ChatContextLengthError(str(error)) from None
@@ -341,7 +345,11 @@ class CompletionRoutes:
                 if choice.is_attaching or not (token_stream and (token_stream.has_begun or is_resumed)):
                     raise interruption.cause from None
                 dispatch = functools.partial(
-                    self._dispatcher.dispatch_request, prepared.manifest, prepared.account_id, parameters
+                    self._dispatcher.dispatch_request,
+                    prepared.manifest,
+                    prepared.account_id,
+                    parameters,
+                    is_held=bool(prepared.held),
                 )
                 require_running = functools.partial(self._dispatcher.require_running, prepared.manifest)
                 self._metrics.continued_streams.inc()

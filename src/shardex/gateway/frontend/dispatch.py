@@ -83,8 +83,9 @@ class Dispatcher:
         account_id: str,
         parameters: ChatParameters | CompletionParameters,
         serve: Serve[ResultT],
+        is_held: bool = False,
     ) -> ResultT:
-        """`serve` raises only if it has sent nothing."""
+        """`serve` raises only if it has sent nothing. A held stream could outlive this gateway, so that is last."""
         own_id = self._node.node_id
         affinity_key = self._create_affinity_key(account_id, manifest, parameters)
         # By scheduler ID and its chain count, because one that has gained a partition is worth another try.
@@ -92,7 +93,7 @@ class Dispatcher:
         deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S
 
         while True:
-            candidates = self._list_candidates(manifest, affinity_key)
+            candidates = self._list_candidates(manifest, affinity_key, is_held)
             for index, key in enumerate(candidates):
                 full_key = key[0], manifest.manifest_id
                 is_full = index >= ALWAYS_TRIED_COUNT and get_monotonic_s() < self._full_until_s.get(full_key, 0.0)
@@ -134,12 +135,16 @@ class Dispatcher:
             return None
         return blake3(f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)).digest()
 
-    def _list_candidates(self, manifest: VerifiedManifest, affinity_key: bytes | None) -> list[tuple[str, int]]:
-        """Return scheduler IDs and chain counts. Within its site, this gateway is first, which saves a hop."""
+    def _list_candidates(
+        self, manifest: VerifiedManifest, affinity_key: bytes | None, is_held: bool
+    ) -> list[tuple[str, int]]:
+        """Return scheduler IDs and chain counts. Unless `is_held`, this gateway is first in its site, to save a hop."""
         counts, own_id = self._coverage.count_chains(manifest), self._node.node_id
         scheduler_ids = rank_schedulers(counts, affinity_key)
         if affinity_key is None:
-            if own_id in counts and self._scheduler.is_servable(manifest.manifest_id):
+            if is_held:
+                scheduler_ids.sort(key=lambda each: not counts[each] or each == own_id)
+            elif own_id in counts and self._scheduler.is_servable(manifest.manifest_id):
                 scheduler_ids.sort(key=lambda each: each != own_id)
             if own_site := self._get_site(own_id):
                 scheduler_ids.sort(key=lambda each: not counts[each] or self._get_site(each) == own_site)

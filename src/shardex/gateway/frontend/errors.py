@@ -46,6 +46,14 @@ class HoldNotFoundError(errors.NotFoundError):
     """The stream that `Last-Event-ID` names cannot be resumed."""
 
 
+class MisdirectedError(errors.ShardexError):
+    """One failure could end both halves of the stream, and the client has offered to use another gateway."""
+
+
+class ForeignOriginError(errors.UnauthorizedError):
+    """A web page has called `shardex proxy`."""
+
+
 class ErrorKind(NamedTuple):
     status: int
     type: str
@@ -61,11 +69,13 @@ _ERROR_KINDS: dict[type, ErrorKind] = {
     errors.UnauthorizedError: ErrorKind(401, "authentication_error", "invalid_api_key"),
     errors.InsufficientCreditError: ErrorKind(402, "insufficient_quota", "insufficient_credit"),
     ForbiddenError: ErrorKind(403, "permission_error", "admin_key_required"),
+    ForeignOriginError: ErrorKind(403, "permission_error", "foreign_origin"),
     errors.NotFoundError: ErrorKind(404, "invalid_request_error", "not_found"),
     HoldNotFoundError: ErrorKind(404, "invalid_request_error", "hold_not_found"),
     BodyTimeoutError: ErrorKind(408, "invalid_request_error", "body_timeout"),
     errors.RevokedError: ErrorKind(410, "invalid_request_error", "revoked"),
     errors.TooLargeError: ErrorKind(413, "invalid_request_error", "too_large"),
+    MisdirectedError: ErrorKind(421, "invalid_request_error", "misdirected"),
     errors.OverloadedError: ErrorKind(429, "rate_limit_error", "overloaded"),
     errors.VerificationError: ErrorKind(503, "server_error", "verification_failed"),
     errors.ShardexError: ErrorKind(503, "server_error", "unavailable"),

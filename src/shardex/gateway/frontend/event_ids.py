@@ -17,6 +17,7 @@ from shardex.errors import InvalidInputError
 
 HOLD_HEADER = "Shardex-Hold"
 LAST_EVENT_ID_HEADER = "Last-Event-ID"
+REDIRECT_HEADER = "Shardex-Redirect"  # The client would take a 421 to another gateway.
 NO_EVENT_ID = "start"  # For a client that has received no ID.
 SCHEDULER_PREFIX_LENGTH = 8
 _RESPONSE_PATTERN = re.compile(r"r:([\w-]{1,128})\.(\d{1,12})", re.ASCII)

@@ -17,8 +17,14 @@ from aiohttp import web
 from blake3 import blake3
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.gateway.frontend.errors import HoldNotFoundError
-from shardex.gateway.frontend.event_ids import HOLD_HEADER, LAST_EVENT_ID_HEADER, NO_EVENT_ID, ResponseCursor
+from shardex.gateway.frontend.errors import HoldNotFoundError, MisdirectedError
+from shardex.gateway.frontend.event_ids import (
+    HOLD_HEADER,
+    LAST_EVENT_ID_HEADER,
+    NO_EVENT_ID,
+    REDIRECT_HEADER,
+    ResponseCursor,
+)
 from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
 from shardex.gateway.streams import messages
 from shardex.manifest.schema import VerifiedManifest
@@ -42,6 +48,7 @@ class HeldRequest:
     hold_id: bytes
     cursor: ResponseCursor
     is_resumed: bool
+    may_redirect: bool
     request_digest: bytes  # Of the route and the body, until `bind_prompts`.
     links: dict[int, SchedulerLink] = dataclasses.field(default_factory=dict)  # Of the held choices, by index.
 
@@ -61,7 +68,9 @@ def parse_held_request(request: web.Request, account_id: str, body: bytes) -> He
         return None
     digest = blake3(request.path.encode() + b" " + body).digest()
     cursor = ResponseCursor(last_event_id or NO_EVENT_ID)
-    return HeldRequest(_compute_hold_id(account_id, key), cursor, last_event_id is not None, digest)
+    return HeldRequest(
+        _compute_hold_id(account_id, key), cursor, last_event_id is not None, REDIRECT_HEADER in request.headers, digest
+    )
 
 
 class HoldFinder:
@@ -76,6 +85,18 @@ class HoldFinder:
         for gateway_id in self._list_gateway_ids():
             self._links.get_link(gateway_id).send(message)
         return web.Response(status=204)
+
+    def require_separation(self, held: HeldRequest, link: SchedulerLink) -> None:
+        """Raise MisdirectedError if another gateway would be safer. Only the first scheduler of a request counts."""
+        may_redirect, held.may_redirect = held.may_redirect, False
+        registry = self._node.registry
+        own, scheduler = map(registry.services.rows.get, (self._node.node_id, link.gateway_id))
+        if not (may_redirect and own and scheduler and own.get_site() == scheduler.get_site()):
+            return
+        for other in registry.list_services(Role.GATEWAY):
+            is_safer = other.get_site() != own.get_site() or (link.is_local and other is not own)
+            if is_safer and other.address.node_id not in registry.outages.rows:
+                raise MisdirectedError("this gateway and the request's scheduler could fail together; use another")
 
     async def find_links(self, held: HeldRequest, manifest: VerifiedManifest, choice_count: int) -> None:
         """Set `held.links`. Raise an error if a choice that the client has a part of is not found."""

@@ -70,6 +70,11 @@ class SchedulerLink:
         self._is_acknowledgement_due = False
         self._stop_error: UnavailableError | None = None
 
+    @property
+    def gateway_id(self) -> str:
+        """It is empty without a connection."""
+        return self._channel.peer_id if self._channel else ""
+
     def is_reachable(self) -> bool:
         return self._is_accepting and self.is_answering()
 
@@ -97,8 +102,8 @@ class SchedulerLink:
             self.require_reachable(choice.is_attaching)
         except UnavailableError as error:
             raise StreamInterruptedError(error) from None
-        if sink.cursor and self._channel:
-            sink.cursor.set_scheduler(self._channel.peer_id)
+        if sink.cursor:
+            sink.cursor.set_scheduler(self.gateway_id)
         stream_id = next(self._stream_ids)
         self.streams[stream_id] = stream = TokenStream(stream_id, choice, sink, self, self._trust, on_request_id)
         self.opened_count += 1

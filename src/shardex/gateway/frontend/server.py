@@ -45,6 +45,7 @@ from shardex.registry import manifest_use
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
 from shardex.tasks import run_cleanup, run_periodically, run_together
+from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +63,7 @@ _STATIC_FILES = {
     "/status.js": ("status.js", "text/javascript"),
     "/charts.js": ("charts.js", "text/javascript"),
     "/chat.js": ("chat.js", "text/javascript"),
+    "/events.js": ("events.js", "text/javascript"),
     "/accounts.js": ("accounts.js", "text/javascript"),
     "/common.js": ("common.js", "text/javascript"),
 }
@@ -124,6 +126,7 @@ class Api:
             ("POST", MESSAGES_PATH, self._completions.create_message),
             ("POST", MESSAGES_PATH + "/count_tokens", self._completions.count_message_tokens),
             ("POST", "/v1/holds/{key}/release", self._holds.release_hold),
+            ("GET", "/v1/gateways", self._list_gateways),
             ("GET", "/v1/models", self._models.list_models),
             ("GET", "/v1/models/{name:.*[^/]}", self._models.get_model),
             ("GET", "/v1/requests/{id}", ledger.get_request),
@@ -238,6 +241,10 @@ class Api:
                 return response
 
         return handle_request
+
+    async def _list_gateways(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        api_urls = {gateway.api_url for gateway in self._node.registry.list_services(Role.GATEWAY)}
+        return create_json_response({"api_urls": sorted(api_urls)})
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         return web.Response(body=generate_latest(self._metrics.registry), headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -1,6 +1,7 @@
 // The chat box.
 
-import { addCredits, callApi, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
+import { addCredits, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
+import { streamEvents } from "./events.js";
 
 const TEMPERATURE = 0.7;
 const COST_ATTEMPT_COUNT = 20;
@@ -13,16 +14,6 @@ let publishedNames = new Set();
 let activeController = null;
 let lastTurn = null; // What Retry repeats: the question, the history before it, and the elements that an answer would supersede.
 let isScrollScheduled = false;
-
-async function* readEvents(response) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let remainder = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const events = (remainder + chunk.value).split("\n\n");
-    remainder = events.pop();
-    yield* events.filter((event) => event.startsWith("data: {")).map((event) => JSON.parse(event.slice(6)));
-  }
-}
 
 // Reading `scrollHeight` forces a layout, so it is read once per frame, not once per token.
 function appendToTranscript(parent, child) {
@@ -50,16 +41,15 @@ async function fetchSpentCredit(timeoutMs) {
 // Fills `reply` as events arrive, so that it is complete up to any failure.
 async function streamReply(body, reply, replyElement, signal) {
   reply.initialSpentCredit = await fetchSpentCredit(INITIAL_BALANCE_TIMEOUT_MS).catch(() => null);
-  const response = await callApi("v1/chat/completions", { method: "POST", body: JSON.stringify(body), signal });
-  reply.requestId = response.headers.get("X-Request-Id");
-  for await (const event of readEvents(response)) {
+  const setRequestId = (response) => (reply.requestId = response.headers.get("X-Request-Id"));
+  for await (const event of streamEvents("v1/chat/completions", body, signal, setRequestId)) {
     if (event.error) throw new Error(event.error.message);
     const { content: text = "", reasoning_content: reasoning } = event.choices[0]?.delta ?? {};
     if (reasoning) appendToTranscript(replyElement.firstElementChild ?? replyElement.appendChild(createElement("small", {})), reasoning);
     reply.text += text;
     appendToTranscript(replyElement, text);
     reply.finishReason = event.choices[0]?.finish_reason ?? reply.finishReason;
-    reply.record = event.shardex;
+    reply.record = event.shardex?.jobs ? event.shardex : undefined;
   }
   if (!reply.finishReason) throw new Error("The connection ended before the answer did.");
 }

@@ -13,7 +13,7 @@ export const formatNumber = (value) => value.toLocaleString("en", { maximumFract
 export async function callApi(path, options = {}) {
   let response;
   try {
-    response = await fetch(path, { ...options, headers: { Authorization: `Bearer ${getApiKey()}` } });
+    response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${getApiKey()}` } });
   } catch (error) {
     throw new Error(error.name === "TimeoutError" ? "The gateway is not answering." : "The gateway cannot be reached.");
   }

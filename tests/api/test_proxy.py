@@ -1,0 +1,192 @@
+"""`shardex proxy` in front of scripted gateways."""
+
+# ruff: noqa: F811
+import asyncio
+import json
+import socket
+
+import aiohttp
+import anthropic
+import openai
+import psutil
+import pytest
+
+from shardex.cluster.description import ClusterDescription
+from shardex.proxy.events import EventJoiner
+from shardex.proxy.server import serve_proxy
+from shardex.proxy.upstream import may_use_url
+from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, find_free_port, register_gateway, start_gateway
+from tests.api.test_agent_apis import MESSAGE, RESPONSE
+from tests.api.test_holds import COMPLETION, gateways, session  # noqa: F401
+from tests.support import wait_until
+
+PATH = "/v1/completions"
+BODY = COMPLETION | {"max_tokens": 2, "return_token_ids": True}
+
+
+@pytest.fixture
+async def proxy_url(gateway):
+    async with serve_proxy(ClusterDescription([gateway.url]), API_KEYS["alice"], 0) as url:
+        yield url
+
+
+def abort_connections(gateway):
+    for request in gateway.api.drain._requests.values():
+        request.transport.abort()
+
+
+@pytest.mark.parametrize(
+    ("headers", "account_id"),
+    [
+        ({}, "alice"),
+        ({"Authorization": "Bearer local"}, "alice"),
+        ({"X-Api-Key": "local"}, "alice"),
+        ({"X-Api-Key": API_KEYS["bob"]}, "bob"),
+        ({"Authorization": "Bearer wrong"}, None),
+    ],
+)
+async def test_key_of_the_file_is_used_only_if_the_request_has_none(proxy_url, session, headers, account_id):
+    async with session.get(proxy_url + "/v1/balance", headers=headers) as response:
+        assert (response.status, (await response.json()).get("account_id")) == (200 if account_id else 401, account_id)
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Origin": "https://example.org"},
+        {"Origin": "null"},
+        {"Origin": "http://127.0.0.1:1"},
+        {"Sec-Fetch-Site": "cross-site"},
+        {"Sec-Fetch-Site": "same-site", "Sec-Fetch-Mode": "navigate"},
+        {"Host": "rebound.example.org", "Origin": "http://rebound.example.org", "Sec-Fetch-Site": "same-origin"},
+        {"Host": "127.0.0.1.example.org:80"},
+    ],
+)
+@pytest.mark.parametrize(("method", "path"), [("POST", PATH), ("OPTIONS", PATH), ("GET", "/v1/balance")])
+async def test_page_of_another_origin_is_refused(gateway, proxy_url, session, headers, method, path):
+    async with session.request(method, proxy_url + path, data=json.dumps(BODY), headers=headers) as response:
+        assert response.status == 403 and "Access-Control-Allow-Origin" not in response.headers
+    assert not gateway.engine.requests
+
+
+async def test_status_page_is_served_and_may_call_the_api(proxy_url, session):
+    async with session.get(proxy_url, headers={"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Mode": "navigate"}) as page:
+        assert page.status == 200 and "frame-ancestors 'none'" in page.headers["Content-Security-Policy"]
+    headers = {"Origin": proxy_url, "Sec-Fetch-Site": "same-origin"}
+    async with session.post(proxy_url + PATH, json=BODY, headers=headers) as response:
+        assert (await response.read()).endswith(b"[DONE]\n\n") and response.headers["X-Request-Id"]
+
+
+async def test_proxy_listens_only_on_loopback(proxy_url):
+    port = int(proxy_url.rpartition(":")[2])
+    listeners = [each for each in psutil.Process().net_connections() if each.status == "LISTEN"]
+    assert [(each.family, each.laddr.ip) for each in listeners if each.laddr.port == port] == [
+        (socket.AF_INET, "127.0.0.1")
+    ]
+
+
+async def test_large_body_and_unreachable_co_op_get_errors_in_the_shape_of_their_route(session):
+    async with serve_proxy(ClusterDescription([f"http://127.0.0.1:{find_free_port()}"]), "key", 0) as url:
+        async with session.post(url + PATH, data=bytes((1 << 20) + 2)) as response:
+            assert (response.status, (await response.json())["error"]["code"]) == (413, "too_large")
+        async with session.post(url + "/v1/messages", json=MESSAGE) as response:
+            assert response.status == 503 and "Retry-After" in response.headers
+            assert "no gateway is reachable" in (error := await response.json())["error"]["message"]
+            assert error["type"] == "error"
+
+
+async def test_client_that_disconnects_ends_its_generation_without_a_hold(gateway, proxy_url, session):
+    gateway.engine.scripts = [[501, BLOCK]]
+    async with session.post(proxy_url + PATH, json=BODY) as response:
+        assert b"id: " not in await response.content.readany()
+        response.close()
+    await asyncio.wait_for(gateway.engine.cancelled.wait(), 20)
+
+
+@pytest.mark.parametrize("api", ["chat", "responses", "messages"])
+async def test_stream_that_cannot_be_resumed_fails_in_the_sdk(gateway, proxy_url, api):
+    gateway.engine.scripts = [[501, BLOCK]]
+    async with (
+        openai.AsyncOpenAI(base_url=proxy_url + "/v1", api_key="local") as openai_sdk,
+        anthropic.AsyncAnthropic(base_url=proxy_url, api_key="local") as anthropic_sdk,
+    ):
+        route = {"chat": openai_sdk.chat.completions, "responses": openai_sdk.responses}.get(
+            api, anthropic_sdk.messages
+        )
+        stream = await route.create(**RESPONSE if api == "responses" else MESSAGE, stream=True)
+        await anext(stream)
+        gateway.api._scheduler._holds.release_all_holds()
+        abort_connections(gateway)
+        with pytest.raises((openai.APIError, anthropic.APIError), match="no longer held"):
+            _ = [event async for event in stream]
+    assert len(gateway.engine.requests) == 1
+
+
+async def test_client_that_resumes_by_itself_gets_the_event_ids(gateway, proxy_url, session):
+    gateway.engine.scripts, joiner = [[501, BLOCK, 502]], EventJoiner()
+    async with session.post(proxy_url + PATH, json=BODY, headers=joiner.get_headers()) as response:
+        events = joiner.add_bytes(await response.content.readany())
+        abort_connections(gateway)
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await response.read()
+    gateway.engine.unblocked.set()
+    joiner.interrupt_response()
+    async with session.post(proxy_url + PATH, json=BODY, headers=joiner.get_headers()) as response:
+        events += joiner.add_bytes(await response.read()) + joiner.end_response()
+    assert [json.loads(each[6:])["choices"][0]["token_ids"] for each in events[:-1]] == [[501], [502], []]
+
+
+async def test_proxy_learns_of_a_gateway_that_its_file_lacks(registry, packed_model, gateway, session, monkeypatch):
+    await register_gateway(gateway)
+    learned = asyncio.Event()
+    monkeypatch.setattr("shardex.proxy.upstream.may_use_url", lambda *each: learned.set() or may_use_url(*each))
+    first = start_gateway(registry, packed_model)
+    description = ClusterDescription([(await first.__aenter__()).url])
+    async with serve_proxy(description, API_KEYS["alice"], 0) as url:
+        await learned.wait()
+        await first.__aexit__(None, None, None)
+        async with session.get(f"{url}/v1/models/{MODEL_NAME}") as response:
+            assert response.status == 200
+
+
+@pytest.mark.parametrize(
+    ("url", "known_url", "expected"),
+    [
+        ("https://b.example", "https://a.example", True),
+        ("https://b.example", "http://a.example", True),
+        ("http://127.0.0.1:2", "http://localhost:1", True),
+        ("http://b.example", "https://a.example", False),
+        ("http://b.example", "http://127.0.0.1:1", False),
+        ("http://127.0.0.1:8400", "http://a.example", False),
+        ("", "https://a.example", False),
+        ("https://b.example:port", "https://a.example", False),
+    ],
+)
+def test_learned_url_does_not_expose_the_key(url, known_url, expected):
+    assert may_use_url(url, [known_url]) == expected
+
+
+@pytest.mark.parametrize("is_trusted", [False, True])
+async def test_proxy_trusts_the_authority_of_its_file(registry, packed_model, certificate_file, session, is_trusted):
+    with open(certificate_file) as file:
+        pem = file.read().partition("-----BEGIN PRIVATE")[0] if is_trusted else ""
+    async with (
+        start_gateway(registry, packed_model, api_certificate_file=certificate_file) as gateway,
+        serve_proxy(ClusterDescription([gateway.url], api_authority_pem=pem), API_KEYS["alice"], 0) as url,
+        session.get(url + "/v1/models") as response,
+    ):
+        assert (MODEL_NAME if is_trusted else "is not trusted") in await response.text()
+
+
+async def test_held_stream_avoids_the_gateway_of_its_scheduler_unless_no_other_answers(monkeypatch, gateways, session):
+    scheduler, frontend, _ = gateways
+    await register_gateway(frontend)
+    monkeypatch.setattr("shardex.proxy.upstream.may_use_url", lambda *_: False)
+    for urls, remote_count in [([frontend.url], 8), ([f"http://127.0.0.1:{find_free_port()}"], 0)]:
+        initial_count = frontend.api._links.remote_stream_count
+        async with serve_proxy(ClusterDescription([scheduler.url, *urls]), API_KEYS["alice"], 0) as url:
+            for _ in range(8):
+                async with session.post(url + PATH, json=BODY) as response:
+                    assert (await response.read()).endswith(b"[DONE]\n\n")
+        await wait_until(lambda: not scheduler.api._scheduler.open_count)
+        assert frontend.api._links.remote_stream_count - initial_count == remote_count
