@@ -25,6 +25,7 @@ from shardex.member.evidence import EvidenceServer
 from shardex.member.job import LoadedBlock
 from shardex.member.recomputation import Recomputer
 from shardex.model.job import JobInput, Sampling
+from shardex.registry.records import ServiceRecord
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.file_buffer import FileBuffer, cast_to_field
 from shardex.transport.messages import NodeAddress
@@ -60,7 +61,9 @@ async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
     replica, connection = await connect_gateway(Role.REPLICA)
     verdict = Verdict(False, False, 0.0, "")
     replica.on_request(JudgeJobs, mock.AsyncMock(return_value=[verdict]), Role.GATEWAY)
-    registry = mock.MagicMock(list_services=lambda _: [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))])
+    registry = mock.MagicMock(
+        list_services=lambda _: [ServiceRecord(Role.REPLICA, NodeAddress("replica", "127.0.0.1", 1))]
+    )
     with mock.patch(
         "shardex.gateway.scheduler.auditing.judges.ConnectionPool",
         return_value=mock.Mock(connections={"replica": connection}),
@@ -117,7 +120,7 @@ async def test_slow_holder_is_left_only_for_one_without_a_backlog(
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):
     registry, pool = mock.MagicMock(), mock.Mock()
-    registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]
+    registry.list_services.return_value = [ServiceRecord(Role.REPLICA, NodeAddress("replica", "127.0.0.1", 1))]
     pool.connections = {"replica": SimpleNamespace(call=mock.AsyncMock(side_effect=UnauthorizedError("removed")))}
     with mock.patch("shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=pool):
         judges = Judges(mock.Mock(), registry, SimpleNamespace(is_revoked=lambda _: False))

@@ -14,6 +14,9 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import GetBacklog, JudgeJobs
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
+from shardex.gateway.health import MAX_CHECK_AGE_S
+from shardex.gateway.prober import MAX_IDLE_PROBE_COUNT
+from shardex.gateway.scheduler.auditing import judges
 from shardex.gateway.scheduler.auditing.judges import Judges
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.model.job import Sampling
@@ -43,8 +46,10 @@ class Replica:
         self.judge = Judge(node, self.queue, mock.Mock())
         self._core = asyncio.Lock()
         self._tasks = []
+        self.probe_count = 0
 
     async def call(self, request, timeout_s):
+        self.probe_count += isinstance(request, GetBacklog)
         handler = {GetBacklog: self.judge.answer_backlog, JudgeJobs: self.judge.answer_jobs}[type(request)]
         task = self._start_handler(lambda: handler(None, request))
         if not (await asyncio.wait([task], timeout=timeout_s))[0]:
@@ -77,15 +82,16 @@ class Replica:
 
 
 class Simulation:
-    def __init__(self, model, monkeypatch, seed):
+    def __init__(self, model, monkeypatch, seed, replica_count=REPLICA_COUNT):
         self._random = random.Random(seed)
         content = model.manifest.content
         manifests = {str(i): SimpleNamespace(manifest_id=str(i), content=content) for i in range(MODEL_COUNT)}
         self._models = [SimpleNamespace(manifest=each, layout=model.layout) for each in manifests.values()]
-        self.replicas = replicas = {str(index): Replica(manifests) for index in range(REPLICA_COUNT)}
+        self.replicas = replicas = {str(index): Replica(manifests) for index in range(replica_count)}
         holder_ids = collections.defaultdict(lambda: self._random.sample(sorted(replicas), 2))
         services = [SimpleNamespace(address=NodeAddress(each, "host", 1)) for each in replicas]
         registry = mock.Mock(list_services=lambda _: services)
+        registry.declined_blocks.rows = {}
         module = "shardex.gateway.scheduler.auditing.judges"
         monkeypatch.setattr(f"{module}.list_holders", lambda _, *key: list(holder_ids[key]))
         monkeypatch.setattr(f"{module}.ConnectionPool", lambda *_: mock.Mock(connections=replicas))
@@ -96,7 +102,7 @@ class Simulation:
 
     async def run_checks(self, utilization, duration_s):
         """Offer `utilization` times the replicas' capacity. Return each check's time until its verdict."""
-        rate_per_s = utilization * REPLICA_COUNT * POSITIONS_PER_S / (MEAN_POSITION_COUNT + 250)
+        rate_per_s = utilization * len(self.replicas) * POSITIONS_PER_S / (MEAN_POSITION_COUNT + 250)
         checks = []
         for _ in range(round(rate_per_s * duration_s)):
             await asyncio.sleep(self._random.expovariate(rate_per_s))
@@ -146,3 +152,23 @@ async def test_checks_leave_a_faulty_replica(model, monkeypatch, fault, utilizat
     asyncio.get_running_loop().call_later(10, inject_fault)
     delays_s = await simulation.run_checks(utilization, duration_s=40)
     assert max(delays_s) < 8
+
+
+@run_in_virtual_time
+async def test_spares_judge_a_block_whose_holders_are_both_slow(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0, replica_count=12)
+    for replica_id in judges.list_holders(None, "0", 0):
+        simulation.replicas[replica_id].positions_per_s /= 10
+    delays_s = await simulation.run_checks(0.4, duration_s=40)
+    assert max(delays_s) < MAX_CHECK_AGE_S / 2
+
+
+@run_in_virtual_time
+async def test_idle_replicas_take_turns_at_probes_and_a_paused_one_is_found(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0, replica_count=48)
+    await asyncio.sleep(24.5)
+    expected_count = GATEWAY_COUNT * (1 + 24 * MAX_IDLE_PROBE_COUNT // 48)
+    assert {each.probe_count for each in simulation.replicas.values()} == {expected_count}
+    simulation.replicas["7"].is_running.clear()
+    await asyncio.sleep(22)
+    assert all(each.prober.unresponsive_ids == {"7"} for each in simulation._gateways)

@@ -1,9 +1,11 @@
 """Detects dead and paused services. The timeout of a large check cannot, because it allows for hours of work."""
 
 import asyncio
-from collections.abc import Mapping
+import heapq
+from collections.abc import Iterable, Mapping
 from typing import Generic, NoReturn
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically
@@ -14,10 +16,15 @@ from shardex.trust.identity import Role
 PROBE_INTERVAL_S = 1.0
 PROBE_TIMEOUT_S = 2.0
 MAX_FAILED_PROBE_COUNT = 2  # A failure may be a delay of this process, or a connection that is being opened.
+MAX_IDLE_PROBE_COUNT = 4  # Per interval, so that probes do not grow with gateways times replicas.
+IDLE_AFTER_S = 10.0
 
 
 class ServiceProber(Generic[ResponseT]):
-    """Sends `request` to each registered service of `role`. `connections` is a pool's, by node ID."""
+    """Sends `request` to each registered service of `role`. `connections` is a pool's, by node ID.
+
+    Services in use, and those that did not answer, are probed at every interval. The idle ones take turns.
+    """
 
     def __init__(
         self, registry: Registry, role: Role, connections: Mapping[str, Connection], request: Request[ResponseT]
@@ -29,17 +36,30 @@ class ServiceProber(Generic[ResponseT]):
         self._connections = connections
         self._request = request
         self._failure_counts: dict[str, int] = {}  # Of consecutive probes.
+        self._used_at_s: dict[str, float] = {}
+        self._probed_at_s: dict[str, float] = {}
 
     @property
     def have_all_responded(self) -> bool:
         return bool(self.responses) and not self._failure_counts
+
+    def record_use(self, node_ids: Iterable[str]) -> None:
+        self._used_at_s.update(dict.fromkeys(node_ids, get_monotonic_s()))
 
     async def run(self) -> NoReturn:
         await run_periodically(self._probe_services, PROBE_INTERVAL_S)
 
     async def _probe_services(self) -> None:
         node_ids = [service.address.node_id for service in self._registry.list_services(self._role)]
-        results = dict(zip(node_ids, await asyncio.gather(*map(self._send_probe, node_ids)), strict=True))
+        now_s = get_monotonic_s()
+        self._used_at_s = {key: time_s for key, time_s in self._used_at_s.items() if time_s > now_s - IDLE_AFTER_S}
+        self._probed_at_s = {each: self._probed_at_s.get(each, 0.0) for each in node_ids}
+        idle_ids = {each for each in node_ids if each in self.responses and each not in self._used_at_s}
+        idle_ids.difference_update(heapq.nsmallest(MAX_IDLE_PROBE_COUNT, idle_ids, self._probed_at_s.__getitem__))
+        probed_ids = [each for each in node_ids if each not in idle_ids]
+        self._probed_at_s.update(dict.fromkeys(probed_ids, now_s))
+        results = dict(zip(probed_ids, await asyncio.gather(*map(self._send_probe, probed_ids)), strict=True))
+        results |= {each: self.responses[each] for each in idle_ids}
         self.responses = {node_id: result for node_id, result in results.items() if result is not None}
         counts = {each: self._failure_counts.get(each, 0) + 1 for each in node_ids if each not in self.responses}
         self._failure_counts = counts

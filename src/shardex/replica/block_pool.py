@@ -31,10 +31,18 @@ class BlockPool:
     """Blocks and their holders' working memory total at most `max_size_bytes`. One holder may exceed it alone.
 
     `on_free_bytes` receives the unused remainder, periodically and before a holder uses any of it.
+    `on_drop` receives the manifest and index of each block that leaves memory.
     """
 
-    def __init__(self, node: Node, max_size_bytes: int, on_free_bytes: Callable[[int], None] = lambda _: None) -> None:
+    def __init__(
+        self,
+        node: Node,
+        max_size_bytes: int,
+        on_free_bytes: Callable[[int], None] = lambda _: None,
+        on_drop: Callable[[VerifiedManifest, int], None] = lambda *_: None,
+    ) -> None:
         self._on_free_bytes = on_free_bytes
+        self._on_drop = on_drop
         self._node = node
         self._max_size_bytes = max_size_bytes
         self._entries: dict[BlockKey, _Entry] = {}
@@ -95,7 +103,9 @@ class BlockPool:
         self._report_free_bytes()
 
     def _drop_entry(self, key: BlockKey) -> None:
-        self._used_bytes -= self._entries.pop(key).size_bytes
+        entry = self._entries.pop(key)
+        self._used_bytes -= entry.size_bytes
+        self._on_drop(entry.manifest, key[1])
 
     def _report_free_bytes(self) -> None:
         self._on_free_bytes(self._max_size_bytes - self._used_bytes)

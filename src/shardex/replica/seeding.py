@@ -78,6 +78,12 @@ class Seeder:
     def list_declined_blocks(self) -> frozenset[tuple[str, int]]:
         return frozenset((key, index) for key, model in self._models.items() for index in model.declined_indices)
 
+    def release_spare_block(self, manifest: VerifiedManifest, block_index: int) -> None:
+        """Let the cache evict a block that was fetched only to judge, and is not seeded."""
+        file, model = manifest.content.blocks[block_index].file, self._models.get(manifest.manifest_id)
+        if not (model and file.path in model.files):
+            self._node.swarm.release(manifest.manifest_id, [file])
+
     async def answer_publisher(self, connection: Connection, request: ReplicateModel) -> ReplicationStatus:
         manifest = verify_manifest(request.signed)
         await self._authorize_upload(connection, manifest)

@@ -41,7 +41,9 @@ async def run_replica(node: Node) -> None:
     storage = ReplicaStorage(node)
     memory_bytes = node.config.get_usable_memory_bytes()
     prefixes = PrefixCache(int(_MAX_PREFIX_SHARE_OF_MEMORY * memory_bytes))
-    blocks = BlockPool(node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes), prefixes.limit_size)
+    blocks = BlockPool(
+        node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes), prefixes.limit_size, storage.release_spare_block
+    )
     max_queued_bytes = max(_MIN_QUEUE_SIZE_BYTES, int(_QUEUE_SHARE_OF_MEMORY * memory_bytes))
     transfers = TransferBudget(max_queued_bytes)
     with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:

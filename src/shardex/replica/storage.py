@@ -19,6 +19,7 @@ class ReplicaStorage:
         self._node = node
         self._heartbeats = Heartbeats(node.registry, node.node_id)
         self._seeder = Seeder(node, self._heartbeats)
+        self.release_spare_block = self._seeder.release_spare_block
         self._evidence = EvidenceCopies(node, self._heartbeats.map_live_replicas)
         node.endpoint.on_request(ReplicateModel, self._seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(GetHoldings, self._answer_holdings, Role.COORDINATOR)

@@ -2,6 +2,9 @@
 
 An overload must not add work. So a call does not time out while the block's holders have similar backlogs, and a job
 that moves is withdrawn from the first replica's queue and keeps its age in the next one.
+
+A popular block needs more than its two holders, even while most replicas are idle. Once both holders' backlogs exceed
+the time to download the block, its checks go to a spare: the next replica in the block's order that keeps up.
 """
 
 import asyncio
@@ -52,7 +55,7 @@ from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.selection import SelectedToken, Selection
 from shardex.registry.registry import Registry
-from shardex.registry.replicas import list_holders
+from shardex.registry.replicas import has_declined, list_holders, rank_replicas
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.file_buffer import cast_to_field
@@ -69,6 +72,7 @@ MAX_CONCURRENT_CALL_COUNT = 64  # Per model.
 MIN_VERDICT_TIMEOUT_S = 2.0
 MAX_UNRESERVED_SIZE_BYTES = 4 << 20
 BACKLOG_STEP_S = 5.0  # The second holder must load the block, so a smaller difference of backlogs is ignored.
+BLOCK_DOWNLOAD_BYTES_PER_S = 10e6
 # A busy member's window fills within a few seconds, so a call that is this late moves to a holder without a backlog.
 MAX_VERDICT_DELAY_S = 0.5
 SLOW_HOLDER_BACKOFF_S = 30.0
@@ -207,14 +211,22 @@ class Judges:
             # No check may be dropped, so a holder with too little memory follows the others once they have all failed.
             have_failed = (self._failing_ids | self.prober.unresponsive_ids).issuperset(replica_ids)
             smaller_ids = [each for each in holder_ids if have_failed and each not in replica_ids]
+            select_spare = functools.partial(self._select_spare, model, block_index, token_count, holder_ids)
+            if spare_id := select_spare():
+                replica_ids, holder_ids = [spare_id, *replica_ids], [spare_id, *holder_ids]
+            # A call leaves the holders for a spare only in a round that began without one, since that may refuse it.
+            find_spare = (lambda: None) if spare_id else select_spare
+            self.prober.record_use(holder_ids)
             is_overloaded = False
             for index, replica_id in enumerate(replica_ids + smaller_ids):
                 if is_overloaded and replica_id in smaller_ids:
                     break  # A larger holder works again, although it is still in `_failing_ids`.
+                if is_overloaded and find_spare():
+                    break
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
                 is_avoided = functools.partial(self._is_avoided, replica_id, holder_ids)
                 due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
-                is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :])
+                is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :], find_spare)
                 is_queued = functools.partial(self._has_similar_backlog, replica_id, manifest_id, replica_ids)
                 conditions = _CallConditions(is_avoided, is_slow, is_queued)
                 request = _replace_age(request, get_monotonic_s() - requested_at_s)
@@ -232,17 +244,37 @@ class Judges:
 
     def _list_judges(self, model: Model, block_index: int, token_count: int) -> list[str]:
         holder_ids = list_holders(self._registry, model.manifest.manifest_id, block_index)
-        return self.status.filter_holders(holder_ids, model.manifest, block_index, token_count)
+        return self.status.list_fitting_replicas(holder_ids, model.manifest, block_index, token_count) or holder_ids
+
+    def _select_spare(self, model: Model, block_index: int, token_count: int, holder_ids: list[str]) -> str | None:
+        """A holder that does not answer has no say. If none answers, the block may have no source."""
+        manifest, responses = model.manifest, self.prober.responses
+        backlogs_s = [responses[each].get(manifest.manifest_id, 0.0) for each in holder_ids if each in responses]
+        download_s = manifest.content.blocks[block_index].file.size_bytes / BLOCK_DOWNLOAD_BYTES_PER_S
+        if min(backlogs_s, default=0.0) <= MAX_VERDICT_DELAY_S + download_s:
+            return None
+        max_backlog_s = min(backlogs_s) / MAX_BACKLOG_RATIO
+        spare_ids = [
+            each
+            for each in responses.keys() - self._failing_ids - set(holder_ids)
+            if max(responses[each].values(), default=0.0) < max_backlog_s
+            and not has_declined(self._registry, each, manifest.manifest_id, block_index)
+        ]
+        spare_ids = self.status.list_fitting_replicas(spare_ids, manifest, block_index, token_count)
+        return next(iter(rank_replicas(manifest.manifest_id, block_index, spare_ids)), None)
 
     def _is_avoided(self, replica_id: str, holder_ids: list[str]) -> bool:
         """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
         return replica_id in self.prober.unresponsive_ids and not self.prober.unresponsive_ids.issuperset(holder_ids)
 
-    def _is_slow(self, manifest_id: str, due_at_s: float, remaining_ids: list[str]) -> bool:
-        """Return whether a call is past `due_at_s` while one of `remaining_ids` keeps up with the model's checks."""
+    def _is_slow(
+        self, manifest_id: str, due_at_s: float, remaining_ids: list[str], find_spare: Callable[[], str | None]
+    ) -> bool:
+        """Return whether a call is past `due_at_s` while one of `remaining_ids`, or a spare, keeps up."""
         responses = [self.prober.responses[each] for each in remaining_ids if each in self.prober.responses]
         backlogs_s = [response.get(manifest_id, 0.0) for response in responses]
-        return get_monotonic_s() > due_at_s and any(backlog_s < MAX_VERDICT_DELAY_S / 2 for backlog_s in backlogs_s)
+        has_idle_holder = any(backlog_s < MAX_VERDICT_DELAY_S / 2 for backlog_s in backlogs_s)
+        return get_monotonic_s() > due_at_s and (has_idle_holder or find_spare() is not None)
 
     def _has_similar_backlog(self, replica_id: str, manifest_id: str, replica_ids: list[str]) -> bool:
         """Return whether the replica reports a backlog of the model, and none of `replica_ids` a far shorter one."""
@@ -292,6 +324,8 @@ class Judges:
         reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
         try:
             while not (await asyncio.wait([call], timeout=_POLL_INTERVAL_S))[0]:
+                self.prober.record_use(key[:1])
+                self.status.record_pending_call(key[0])
                 if conditions.is_avoided():
                     raise UnavailableError("no reply to probes")
                 if conditions.is_slow():

@@ -35,14 +35,18 @@ class ReplicaStatus:
 
         await run_together(self._prober.run(), run_periodically(apply_responses, UPDATE_INTERVAL_S))
 
-    def filter_holders(
-        self, holder_ids: list[str], manifest: VerifiedManifest, block_index: int, position_count: int
+    def record_pending_call(self, replica_id: str) -> None:
+        """The replica may come to suspect the call's member."""
+        self._prober.record_use([replica_id])
+
+    def list_fitting_replicas(
+        self, replica_ids: list[str], manifest: VerifiedManifest, block_index: int, position_count: int
     ) -> list[str]:
-        """Return the holders that have memory for a check, or all if none has."""
+        """Return those of `replica_ids` that have memory for a check."""
         if self._fits_everywhere(manifest, position_count):
-            return holder_ids
+            return replica_ids
         size_bytes = estimate_check_memory_bytes(manifest.content, block_index, position_count)
-        return self._list_fitting_ids(holder_ids, size_bytes) or holder_ids
+        return self._list_fitting_ids(replica_ids, size_bytes)
 
     def find_oversized_check(self, manifest: VerifiedManifest, position_count: int) -> tuple[int, int] | None:
         """Return the index of a block whose check fits on none of its holders, and the bytes that it needs.
