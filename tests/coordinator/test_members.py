@@ -149,7 +149,7 @@ async def test_probe_leaves_a_paused_replica_but_not_a_slow_one(monkeypatch, sil
 
 
 async def test_failed_probe_delays_only_the_admission_to_its_manifest():
-    registry = mock.Mock(starting_credits=mock.Mock(get=mock.AsyncMock(return_value=None)))
+    registry = mock.Mock(batched_starting_credits=mock.Mock(get=mock.AsyncMock(return_value=None)))
     service = AdmissionService(registry, mock.Mock(), mock.Mock())
     service._writer.submit_update().wait = mock.AsyncMock()
     service._judge_probe = mock.AsyncMock(side_effect=lambda probe: Verdict(probe.manifest_id == "bad", False, 0.0, ""))
