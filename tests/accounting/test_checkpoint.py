@@ -90,6 +90,9 @@ async def test_query_of_a_large_cooperative_reads_its_own_rows_and_sees_every_ac
     assert (await cooperative.reader.list_members())["member-1"].pending_credit == 30
     coordinator.task.cancel()
     await gateway.commit_request([create_job("member-1")])
+    audits, credit = await cooperative.reader.get_recent_totals()  # Only this query does not wait.
+    assert (audits.job_count, credit.pending_credit) == (member_count + 603, 10 * (member_count + 1))
+    assert credit.settled_credit + credit.voided_credit == 6020
     with pytest.raises(UnavailableError, match="is a coordinator running"):
         await cooperative.get_balance()
 

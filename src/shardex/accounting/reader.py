@@ -1,4 +1,4 @@
-"""Ledger queries. Each sees every commit and conviction that was acknowledged before it began.
+"""Ledger queries. Except for `get_recent_totals`, each sees every commit and conviction acknowledged before it began.
 
 In a small co-op, a query loads the checkpoint and applies the later batches itself, so it needs no settler and does not
 wait. In a large one that would stall a gateway's streams. There a query waits for the settler's next checkpoint, and
@@ -6,6 +6,7 @@ reads only its own rows.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -26,7 +27,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, add_debts, compute_treasury_funding
-from shardex.ledger.batch import get_job_check_id
+from shardex.ledger.batch import CheckCounts, get_job_check_id
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, RequestRecord
 from shardex.ledger.request_id import parse_request_id
@@ -44,6 +45,8 @@ BATCHES_PER_YIELD = 16
 MAX_LOADED_ROW_COUNT = 1000  # A co-op with more accounts and members is large.
 CHECKPOINT_TIMEOUT_S = 15.0
 CHECKPOINT_POLL_INTERVAL_S = 0.2
+PARTITIONS_PER_READ = 4  # The event loop verifies and decodes a response in one step.
+MAX_CREDIT_TOTALS_AGE_S = 10.0
 # Lookups search segments on the coordinators, where too many would starve settlement.
 CONCURRENT_LOOKUP_COUNT = 4
 MAX_WAITING_LOOKUP_COUNT = 1024
@@ -70,6 +73,7 @@ class LedgerReader:
         self._next_load_at_s = 0.0
         self._state: _LoadedLedger | None = None
         self._summary_query = SharedQuery(self._read_summary)
+        self._credit_totals, self._credit_totals_due_s = views.CreditTotals(), -math.inf
         self._heads_query = SharedQuery(self._read_heads)
 
     async def get_request(self, request_id: str) -> views.RequestView:
@@ -143,6 +147,8 @@ class LedgerReader:
 
     async def list_members(self) -> dict[str, views.MemberView]:
         """Return the members that have a job or a conviction, by ID."""
+        if await self._wait_for_large_checkpoint():
+            return await self._read_checkpointed_members()
         state = (await self._get_state()).state
         no_account = Account()
         return {
@@ -152,19 +158,20 @@ class LedgerReader:
 
     async def get_audit_totals(self) -> views.AuditView:
         if summary := await self._wait_for_large_checkpoint():
-            job_count, counts = summary.job_count, summary.check_counts
-            opened_at_s = _find_oldest_check_time_s(await self._heads_query.get_result())
-        else:
-            ledger = await self._get_state()
-            job_count = sum(member.job_count for member in ledger.state.members.values())
-            counts, opened_at_s = ledger.state.check_counts, ledger.oldest_check_opened_at_s
-        return views.AuditView(
-            job_count,
-            counts.replica_check_count,
-            counts.escalation_count,
-            counts.screen_count,
-            0.0 if opened_at_s is None else max(time.time() - opened_at_s, 0.0),
-        )
+            return await self._describe_audits(summary)
+        ledger = await self._get_state()
+        job_count = sum(member.job_count for member in ledger.state.members.values())
+        return _create_audit_view(job_count, ledger.state.check_counts, ledger.oldest_check_opened_at_s)
+
+    async def get_recent_totals(self) -> tuple[views.AuditView, views.CreditTotals]:
+        """In a large co-op, these wait for no checkpoint, and the credit is up to MAX_CREDIT_TOTALS_AGE_S older."""
+        if (summary := await self._summary_query.get_result()).row_count <= MAX_LOADED_ROW_COUNT:
+            audits, members = await asyncio.gather(self.get_audit_totals(), self.list_members())
+            return audits, views.sum_credit(members.values())
+        if get_monotonic_s() >= self._credit_totals_due_s:
+            self._credit_totals = views.sum_credit((await self._read_checkpointed_members()).values())
+            self._credit_totals_due_s = get_monotonic_s() + MAX_CREDIT_TOTALS_AGE_S
+        return await self._describe_audits(summary), self._credit_totals
 
     async def get_balance(self, account_id: str) -> views.BalanceView:
         if account_id == TREASURY_ACCOUNT_ID or not await self._wait_for_large_checkpoint():
@@ -208,6 +215,23 @@ class LedgerReader:
             if self._state is None or self._state.load_index <= earlier_load_count:
                 self._state = await retry_on_truncation(self._load_state)
             return self._state
+
+    async def _describe_audits(self, summary: layout.Summary) -> views.AuditView:
+        opened_at_s = _find_oldest_check_time_s(await self._heads_query.get_result())
+        return _create_audit_view(summary.job_count, summary.check_counts, opened_at_s)
+
+    async def _read_checkpointed_members(self) -> dict[str, views.MemberView]:
+        """Each member's figures are from one checkpoint, but different members' may be from different ones."""
+        members, no_account = {}, Account()
+        for start in range(0, layout.PARTITION_COUNT, PARTITIONS_PER_READ):
+            partitions = range(start, start + PARTITIONS_PER_READ)
+            groups = ((*ACCOUNTS.list_selectors(each), *list_member_selectors(each)) for each in partitions)
+            snapshot = await self._store.read(*(selector for group in groups for selector in group))
+            for partition in partitions:
+                accounts = ACCOUNTS.decode_partition(snapshot, partition)
+                for member_id, member in decode_members(snapshot, partition).items():
+                    members[member_id] = _create_member_view(member, accounts.get(member_id, no_account))
+        return members
 
     async def _read_summary(self) -> layout.Summary:
         snapshot = await self._store.read(Selector(layout.SUMMARY_KEY))
@@ -267,6 +291,11 @@ class LedgerReader:
 def _find_oldest_check_time_s(snapshot: Snapshot) -> float | None:
     times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
     return min((time_s for time_s in times_s if time_s is not None), default=None)
+
+
+def _create_audit_view(job_count: int, counts: CheckCounts, opened_at_s: float | None) -> views.AuditView:
+    age_s = 0.0 if opened_at_s is None else max(time.time() - opened_at_s, 0.0)
+    return views.AuditView(job_count, counts.replica_check_count, counts.escalation_count, counts.screen_count, age_s)
 
 
 def _create_member_view(member: Member, account: Account) -> views.MemberView:

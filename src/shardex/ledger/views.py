@@ -1,6 +1,7 @@
 """The results of ledger queries."""
 
 import enum
+from collections.abc import Collection
 
 from msgspec import Struct
 
@@ -40,6 +41,18 @@ class MemberView(Struct, frozen=True):
     pending_credit: int = 0
     settled_credit: int = 0  # Cumulative; spending does not reduce it.
     voided_credit: int = 0
+
+
+class CreditTotals(Struct, frozen=True):
+    """Of all members."""
+
+    pending_credit: int = 0
+    settled_credit: int = 0
+    voided_credit: int = 0
+
+
+def sum_credit(members: Collection[MemberView]) -> CreditTotals:
+    return CreditTotals(*(sum(getattr(each, name) for each in members) for name in CreditTotals.__struct_fields__))
 
 
 class Standing(Struct, frozen=True, array_like=True, gc=False):

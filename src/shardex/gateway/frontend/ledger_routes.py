@@ -1,5 +1,7 @@
 """The routes that report on requests, members, audits and credit, and those that administer the ledger."""
 
+import asyncio
+import collections
 import contextlib
 import re
 from typing import Annotated, Any, Literal
@@ -22,11 +24,12 @@ from shardex.node.runtime import Node
 from shardex.registry.access import list_account_ids
 from shardex.registry.records import ApiKeyRecord, MemberRecord
 from shardex.registry.registry import Registry
-from shardex.registry.suspensions import refresh_suspensions
 from shardex.shared_query import SharedQuery
+from shardex.store.table import refresh_tables
 from shardex.trust.identity import Role, expand_id, resolve_id
 
 MAX_TAINTED_REQUEST_COUNT = 100_000
+MEMBERS_PER_YIELD = 500
 MAX_EPOCH_COUNT = 256
 MIN_TRANSFER_INTERVAL_S = 5.0  # Each transfer can make a gateway repeat a ledger write.
 MAX_TRANSFER_ID_COUNT = 100_000  # Per account, since the store keeps every ID.
@@ -55,9 +58,15 @@ class LedgerRoutes:
         self._registry = node.registry
         self._reader = reader
         self.public_epochs = PublicEpochs(node.registry)
-        self.members_query = SharedQuery(self._describe_members)
+        self._members_query = SharedQuery(self._describe_members)
         self._labels_query = SharedQuery(node.registry.read_member_labels)
-        self.audits_query = SharedQuery(reader.get_audit_totals)
+
+    async def summarize_ledger(self) -> dict[str, Any]:
+        """Return the status page's figures."""
+        audits, credit = await self._reader.get_recent_totals()
+        await self._refresh_member_states()
+        states = (_get_member_state(self._registry, *item) for item in self._registry.members.rows.items())
+        return {"member_counts": collections.Counter(states), "credit": credit, "audits": audits}
 
     async def get_request(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         """Another account's request gets the same answer as one that does not exist."""
@@ -73,7 +82,7 @@ class LedgerRoutes:
 
     async def list_members(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         """A label names a person, so only an admin and the member itself see it."""
-        members = await self.members_query.get_result()
+        members = await self._members_query.get_result()
         if caller.is_admin or caller.account_id in self._registry.members.rows:
             labels = await self._labels_query.get_result()
             members = [
@@ -85,7 +94,7 @@ class LedgerRoutes:
         return create_json_response({"data": members})
 
     async def get_audits(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
-        return create_json_response(await self.audits_query.get_result())
+        return create_json_response(await self._reader.get_audit_totals())
 
     async def list_epochs(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         gateway_ids = [gateway.address.node_id for gateway in self._registry.list_services(Role.GATEWAY)]
@@ -181,15 +190,20 @@ class LedgerRoutes:
         member_ids = self._registry.members.rows.keys() | self._registry.convictions.rows.keys()
         return resolve_id("member", request.match_info["id"], member_ids)
 
+    async def _refresh_member_states(self) -> None:
+        """Call this after reading the ledger: a member whose credit is voided must show as convicted."""
+        await refresh_tables(self._registry.store, [self._registry.suspensions, self._registry.disputes])
+        await self._registry.convictions.refresh()
+
     async def _describe_members(self) -> list[dict[str, Any]]:
         views = await self._reader.list_members()
-        await refresh_suspensions(self._registry)
-        await self._registry.convictions.refresh()  # A member whose credit is voided must show as convicted.
-        no_jobs = MemberView()
-        return [
-            self._describe_member(member_id, member, views.get(member_id, no_jobs))
-            for member_id, member in self._registry.members.rows.items()
-        ]
+        await self._refresh_member_states()
+        no_jobs, descriptions = MemberView(), []
+        for member_id, member in list(self._registry.members.rows.items()):
+            descriptions.append(self._describe_member(member_id, member, views.get(member_id, no_jobs)))
+            if len(descriptions) % MEMBERS_PER_YIELD == 0:
+                await asyncio.sleep(0)
+        return descriptions
 
     def _describe_member(self, member_id: str, member: MemberRecord, view: MemberView) -> dict[str, Any]:
         manifest = self._registry.get_manifest(member.block.manifest_id) if member.block else None

@@ -2,7 +2,7 @@
 
 import re
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from typing import Any
 
 import msgspec
@@ -69,16 +69,9 @@ class StatusRoute:
         try:
             if not self._health.is_store_readable:  # Waiting for the store would exceed the page's timeout.
                 raise UnavailableError("the store does not answer")
-            members = await self._ledger.members_query.get_result()
-            audits = await self._ledger.audits_query.get_result()
+            return await self._ledger.summarize_ledger()
         except UnavailableError:
             return dict.fromkeys(("member_counts", "credit", "audits"))
-        credit_names = ("pending_credit", "settled_credit", "voided_credit")
-        return {
-            "member_counts": Counter(member["state"] for member in members),
-            "credit": {name: sum(member[name] for member in members) for name in credit_names},
-            "audits": audits,
-        }
 
     def _describe_guarantee(self, is_delayed: bool) -> dict[str, Any]:
         """A budget that permits screens puts the weaker guarantee in force, whichever blocks use them at present."""
