@@ -109,7 +109,8 @@ async def measure_token_us(directory, stream_count, chain_count):
     config = NodeConfig(role=Role.GATEWAY, drafting="off")
     node = mock.Mock(data_directory=directory, config=config, trust=trust, node_id="gateway")
     admission = AdmissionControl(Deadlines())
-    admission.planner.require_room = admission.planner.get_pacing_interval_s = lambda *_: 100.0
+    planner = admission.planner  # It admits every request, and its frames wait for the loop below.
+    planner.require_room = planner.is_paced = planner.get_pacing_interval_s = lambda *_: 100.0
     admission.limit.max_level = 1e6
     chains = Chains(node, mock.Mock(), router, mock.Mock(open_attempt=lambda _: os.urandom(16)), admission)
     channel, ticker = SimpleNamespace(send=lambda _: None, is_closed=False), Ticker(lambda: stream_count)
@@ -118,7 +119,7 @@ async def measure_token_us(directory, stream_count, chain_count):
     other_memory, durations_s = np.ones(1 << 19), []
     for _ in range(TOKEN_COUNT):
         started_at_s = time.thread_time()
-        for route in admission.planner.routes.values():
+        for route in planner.routes.values():
             while route.queue.steps:
                 admission._send_frame(route)
         chains._outbox.flush()
