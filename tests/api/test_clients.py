@@ -97,3 +97,13 @@ async def test_huge_prompt_is_refused_before_it_is_encoded_whole(gateway):
 async def test_other_origin_is_allowed(gateway, method, path, status):
     async with aiohttp.request(method, gateway.url + path, headers={"Origin": "null"}) as response:
         assert (response.status, response.headers["Access-Control-Allow-Origin"]) == (status, "*")
+
+
+async def test_stream_with_recent_tokens_gets_no_keepalive(monkeypatch, gateway):
+    monkeypatch.setattr(streaming, "KEEPALIVE_INTERVAL_S", 1.0)
+    gateway.engine.step_duration_s, gateway.engine.scripts = 0.05, [[*[400] * 30, BLOCK, 400]]
+    body = {**BODY, "stream": True, "max_tokens": 31}
+    async with aiohttp.request("POST", gateway.url + PATH, json=body, headers=HEADERS) as response:
+        events = await response.content.readuntil(b": keep-alive\n\n")
+        gateway.engine.unblocked.set()
+    assert events.count(b"data: ") >= 30

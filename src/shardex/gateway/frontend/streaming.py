@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import functools
+import math
 import os
 import select
 from collections.abc import Callable, Coroutine
@@ -27,7 +28,7 @@ _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 
 
 class _KeepaliveTimer:
-    def __init__(self, callback: Callable[[], None]) -> None:
+    def __init__(self, callback: Callable[[], float]) -> None:
         self._callback = callback
         self._schedule_callback(KEEPALIVE_INTERVAL_S)
 
@@ -43,8 +44,7 @@ class _KeepaliveTimer:
         self._handle: asyncio.TimerHandle = asyncio.get_running_loop().call_later(delay_s, self._run_callback)
 
     def _run_callback(self) -> None:
-        self._schedule_callback(KEEPALIVE_INTERVAL_S)
-        self._callback()
+        self._schedule_callback(self._callback())
 
 
 class EventStream:
@@ -71,6 +71,8 @@ class EventStream:
         self._queue: collections.deque[tuple[bytes, Callable[[], None] | None]] = collections.deque()
         self._is_direct = False  # The headers were sent, and the queue is empty.
         self._unpolled_size_bytes = 0
+        self._written_at_s = -math.inf  # Of the latest direct write, on the event loop's clock.
+        self._loop = asyncio.get_running_loop()
         self._wakeup = asyncio.Event()
         self._error: Exception | None = None
 
@@ -123,6 +125,7 @@ class EventStream:
         is_direct = self._is_direct and not self._is_paused()
         if is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
             self._unpolled_size_bytes += len(event)
+            self._written_at_s = self._loop.time()
             if (transport := self._transport) and not transport.is_closing():
                 transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
                 if on_sent and not transport.is_closing():  # A failed write closes it.
@@ -176,7 +179,7 @@ class EventStream:
         return is_writable
 
     async def _wait_for_socket(self) -> None:
-        loop = asyncio.get_running_loop()
+        loop = self._loop
         with contextlib.ExitStack() as resources:
             try:
                 descriptor = os.dup(get_descriptor(self._request))  # `add_writer` refuses a transport's descriptor.
@@ -190,9 +193,13 @@ class EventStream:
             except OSError as error:
                 self.abort(UnavailableError(f"cannot wait for the client: {error}"))
 
-    def _send_keepalive(self, admitted: asyncio.Future[None]) -> None:
+    def _send_keepalive(self, admitted: asyncio.Future[None]) -> float:
+        """Return the delay until the next call."""
+        if (delay_s := self._written_at_s + KEEPALIVE_INTERVAL_S - self._loop.time()) > 0:
+            return delay_s
         if admitted.done() and not self._queue:  # The headers hold the request ID, which comes with the admission.
             self.send_event(_KEEPALIVE_COMMENT)
+        return KEEPALIVE_INTERVAL_S
 
     def _get_last_events(self, task: asyncio.Task[bytes]) -> bytes:
         try:
