@@ -97,6 +97,8 @@ class Watchdog:
         self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
+        self._scanned_at_s = float("-inf")
+        self._waiting_attempts: list[Attempt] = []  # For a step that was issued by `_scanned_at_s`.
         self._diagnosed_attempts: set[Attempt] = set()
         self._progress = weakref.WeakKeyDictionary[Attempt, _Progress]()
 
@@ -111,10 +113,7 @@ class Watchdog:
             elif now_s - self._resumed_at_s > MIN_PING_TIMEOUT_S:
                 self._ping_after_s = MIN_PING_AFTER_S + min(1.5 * self._planner.mean_latency_s, 1.0)
                 self._expire_pings(now_s)
-                late_before_s = now_s - self._ping_after_s
-                for attempt, job in self._jobs.items():
-                    if attempt.issued_at_s <= late_before_s and not attempt.ended.done():
-                        self._inspect_attempt(attempt, job, now_s)
+                self._inspect_late_attempts(now_s)
                 self._find_slow_members(now_s)
                 if self._slow_members and self._planner.can_afford_move():
                     self._move_urgent_stream(now_s)
@@ -122,6 +121,16 @@ class Watchdog:
     def fail_attempt(self, attempt: Attempt, cause: FailoverCause, reason: str) -> None:
         self.failover_counts[cause] += not attempt.ended.done()
         attempt.end(UnavailableError(reason))
+
+    def _inspect_late_attempts(self, now_s: float) -> None:
+        """A step that was issued after the latest full scan cannot be late sooner than `_ping_after_s` after it."""
+        late_before_s = now_s - self._ping_after_s
+        if self._scanned_at_s <= late_before_s:
+            self._scanned_at_s, self._waiting_attempts = now_s, list(self._jobs)
+        self._waiting_attempts = [each for each in self._waiting_attempts if each.issued_at_s <= self._scanned_at_s]
+        for attempt in self._waiting_attempts:
+            if attempt.issued_at_s <= late_before_s and not attempt.ended.done() and (job := self._jobs.get(attempt)):
+                self._inspect_attempt(attempt, job, now_s)
 
     def _find_slow_members(self, now_s: float) -> None:
         """Compare the members of the slow routes, and those that could replace a slow one."""
