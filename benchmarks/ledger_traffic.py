@@ -24,11 +24,14 @@ import pytest
 
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import encode_state
+from shardex.accounting.closes import Closes
+from shardex.accounting.history import History
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import LedgerWriter
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT, SettlementBatch
 from shardex.ledger.batch import get_job_check_id
+from shardex.ledger.closing import DeliveredAttempt, create_close
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
@@ -113,6 +116,7 @@ class Stream:
     def __init__(self, request_id, account_id, manifest_id, member_ids):
         self.prompt_count, self.output_count = map(draw_length, WORKLOADS["full"])
         self.record = RequestRecord(request_id, account_id, 0.0, [])
+        self.paid_credit = 0
         self._manifest_id, self._member_ids = manifest_id, member_ids
         self._ticket_id, self._sampling = os.urandom(16), Sampling(0.7, 1.0, random.getrandbits(63))
 
@@ -181,20 +185,33 @@ class Population:
 
 
 class Load:
-    def __init__(self, population, writers):
+    def __init__(self, population, writers, lost_count=0):
         self.acknowledged_credit = 0
         self.request_ids, self.latencies_s = [], []  # Of the final records.
         self.is_stopped = False  # No further record is written.
         self._population, self._writers = population, writers
         self._tasks = set()
+        self._lost_count, self._first_index = lost_count, 0  # The first gateways crash in `end_streams`.
+        self._running = {}  # By task: the gateway's index, the stream and its start time.
 
     async def run(self, rate_per_s):
         loop = asyncio.get_running_loop()
         for arrival_s in itertools.accumulate(iter(lambda: random.expovariate(rate_per_s), None), initial=loop.time()):
             if arrival_s > loop.time():
                 await asyncio.sleep(arrival_s - loop.time())
-            self._tasks.add(task := asyncio.create_task(self._run_request(random.randrange(len(self._writers)))))
-            task.add_done_callback(self._tasks.discard)
+            if (gateway_index := random.randrange(len(self._writers))) >= self._first_index:
+                self._tasks.add(task := asyncio.create_task(self._run_request(gateway_index)))
+                task.add_done_callback(self._tasks.discard)
+
+    def end_streams(self):
+        """Return the writer, the stream and the age of each stream of the gateways that crash."""
+        self._first_index = self._lost_count
+        now_s, streams = asyncio.get_running_loop().time(), []
+        for task, (index, stream, started_at_s) in self._running.items():
+            if index < self._lost_count:
+                task.cancel()
+                streams.append((self._writers[index], stream, now_s - started_at_s))
+        return streams
 
     async def _run_request(self, gateway_index):
         writer, loop, revision = self._writers[gateway_index], asyncio.get_running_loop(), 0
@@ -204,6 +221,7 @@ class Load:
         counters["requests"] += 1
         counters["waits"] += loop.time() > started_at_s
         started_at_s = loop.time()
+        self._running[asyncio.current_task()] = gateway_index, stream, started_at_s
         for time_s in stream.list_record_times_s():
             await asyncio.sleep(started_at_s + time_s - loop.time())
             if self.is_stopped:
@@ -213,12 +231,14 @@ class Load:
                 writer.get_standing(job.signed_receipt.receipt.member_id)
             revision = await writer.commit(record, reservation)
             self.acknowledged_credit += record.added_credit
+            stream.paid_credit += record.added_credit
             counters["records"] += 1
+        del self._running[asyncio.current_task()]
         self.request_ids.append(record.request_id)
         self.latencies_s.append(time.time() - record.ended_at_s)
         await asyncio.sleep(CHECK_DURATION_S)
         for job in () if self.is_stopped else record.jobs:
-            if job.disposition is Disposition.SCREEN:
+            if job.disposition is Disposition.SCREEN and gateway_index >= self._lost_count:  # A crash loses these.
                 screen = create_screen(writer.create_request_id(), job, random.choice(self._population.member_ids))
                 writer.defer_screen(screen)
                 self.acknowledged_credit += screen.added_credit
@@ -245,6 +265,42 @@ def print_counters(duration_s):
         print(f"CPU of {key[1]}: {cpu_s / duration_s:.2f} cores, {1e6 * cpu_s / request_count:.0f} us per request")
 
 
+async def measure_closes(cooperative, load, writers, lost_count):
+    """Close the streams of the first `lost_count` writers at the others, whose own load continues."""
+    loop, archive, closers = asyncio.get_running_loop(), cooperative.create_archive_client(), []
+    started_at_s, call_any_host = loop.time(), archive.call_any_host
+    archive.call_any_host = lambda *arguments: (counters.update(["archive calls"]), call_any_host(*arguments))[1]
+    for writer in writers[lost_count:]:
+        store = cooperative.create_client()
+        closers.append(Closes(store, writer, History(store, archive)))
+    tasks = [call_as("closers", asyncio.create_task, closes.run()) for closes in closers]
+
+    async def close_stream(writer, stream, age_s):
+        jobs = stream.create_record(min(age_s, stream.list_record_times_s()[-1]), 0).jobs
+        attempt = DeliveredAttempt([job.signed_receipt.receipt for job in jobs], [job.credit for job in jobs])
+        closes, ids = random.choice(closers), (stream.record.request_id, stream.record.account_id)
+
+        async def create_record(previous):
+            return create_close(*ids, previous, [attempt], lambda _: [Disposition.UNDRAWN] * BLOCK_COUNT, time.time())
+
+        await closes.write_close(closes.create_close(ids[0], writer.process_id), create_record)
+        load.acknowledged_credit += sum(attempt.credits) - stream.paid_credit
+        return loop.time() - started_at_s
+
+    counters.clear()
+    load.latencies_s.clear()
+    streams = load.end_streams()
+    closing = [call_as("closers", asyncio.create_task, close_stream(*each)) for each in streams]
+    durations_s = sorted(await asyncio.gather(*closing))
+    median_s = durations_s[len(streams) // 2]
+    print(f"closed {len(streams):,} streams: half after {median_s:.1f} s, all after {durations_s[-1]:.1f} s")
+    print(
+        f"archive calls: {counters['archive calls']:,}; longest commit of another stream: {max(load.latencies_s):.2f} s"
+    )
+    print_counters(durations_s[-1])
+    assert all(task.cancel() for task in tasks)
+
+
 async def measure_traffic(options, cooperative):
     cooperative.memory = CountingStore()
     cooperative.hosts = dict(itertools.islice(cooperative.hosts.items(), 2))  # A third copy would only take disk space.
@@ -262,7 +318,7 @@ async def measure_traffic(options, cooperative):
     ]
     await asyncio.gather(*(writer.start() for writer in writers))
     tasks = [call_as("writers", asyncio.create_task, writer.run()) for writer in writers]
-    load = Load(population, writers)
+    load = Load(population, writers, options.lost_gateways)
     tasks.append(asyncio.create_task(load.run(options.rate)))
     gc.disable()  # One process holds every role's objects, so a collection would cost each role too much.
     await asyncio.sleep(options.warmup_s)
@@ -277,6 +333,10 @@ async def measure_traffic(options, cooperative):
     started_at_s = time.time()
     await call_as("query", asyncio.create_task, cooperative.reader.get_balance(population.account_ids[0]))
     print(f"balance query: {time.time() - started_at_s:.1f} s, {1000 * counters['cpu', 'query']:.1f} CPU ms")
+    if lost_count := options.lost_gateways:
+        assert all(task.cancel() for task in tasks[:lost_count])
+        await measure_closes(cooperative, load, writers, lost_count)
+        tasks, writers = tasks[lost_count:], writers[lost_count:]
     load.is_stopped = True
     assert tasks.pop().cancel()
     await asyncio.sleep(2)
@@ -293,6 +353,9 @@ def main():
     parser.add_argument("--members", type=int, default=6000)
     parser.add_argument("--accounts", type=int, default=500, help="with Zipf popularity")
     parser.add_argument("--coordinators", type=int, default=2)
+    parser.add_argument(
+        "--lost-gateways", type=int, default=0, help="crash this many at the end, and close their streams"
+    )
     parser.add_argument("--warmup-s", type=float, default=90)
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--seed", type=int, default=0)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender, Update
 from shardex.accounting.log import replay_open_checks
+from shardex.accounting.log_index import LogIndexBuilder
 from shardex.ledger.batch import Batch, OpenCheck, get_job_check_id
 from shardex.ledger.encoding import encode_value
 from shardex.store.interface import MAX_TRANSACTION_SIZE_BYTES, Store
@@ -41,7 +42,8 @@ async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect, pr
 
     `prepare` receives them first. Return the checks moved: none if the suspect wrote again or was adopted meanwhile.
     """
-    entries = list((await replay_open_checks(store, suspect.writer_id, suspect.head)).entries.values())
+    index = LogIndexBuilder()
+    entries = list((await replay_open_checks(store, suspect.writer_id, suspect.head, index.add_batch)).entries.values())
     # A replay must not replace the adopter's final check of a job with the provisional one.
     checks = limit_checks(appender.open_checks.select_latest(check) for _, check in entries)
     head = replace(suspect.head, is_active=False, fenced_revision=suspect.head.fenced_revision or suspect.head_revision)
@@ -56,5 +58,8 @@ async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect, pr
         head = replace(head, replay_sequence=head.sequence + 1, first_check_id=None, oldest_check_opened_at_s=None)
     batch = Batch(closed_writer_id=suspect.writer_id, carried_checks=checks, fenced_at_s=int(time.time()))
     updates = {layout.HEAD_PREFIX + suspect.writer_id: Update(suspect.head_revision, head)}
+    if suspect.head.is_active:
+        buckets = index.build_buckets(suspect.writer_id, suspect.head.replay_sequence - 1, suspect.head.sequence)
+        updates |= {key: Update(None, bucket) for key, bucket in buckets.items()}
     await prepare(checks)
     return checks if await appender.append_batch(batch, updates) else []

@@ -37,7 +37,7 @@ class AppendFencedError(FencedError):
 class Update(NamedTuple):
     """A compare-and-swap of a key that others also write."""
 
-    expected_revision: int
+    expected_revision: int | None  # None overwrites any value.
     value: object
 
 
@@ -146,7 +146,7 @@ class LogAppender:
         )
         if any(request.is_reversal for request in batch.requests):
             head = replace(head, last_reversal_sequence=sequence)
-        conditions = {key: update.expected_revision for key, update in updates.items()}
+        conditions = {key: revision for key, (revision, _) in updates.items() if revision is not None}
         conditions |= {self._head_key: self.head_revision, ROLLBACK_KEY: self._rollback_revision}
         puts = {key: encode_value(update.value) for key, update in updates.items()}
         puts[self._head_key] = encode_value(head)

@@ -16,6 +16,7 @@ import asyncio
 import dataclasses
 import itertools
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -37,8 +38,8 @@ logger = logging.getLogger(__name__)
 # Members keep their edges, and the settler keeps a running job pending, for at least twice as long.
 CLOSE_TIMEOUT_S = 300.0
 SEAL_INTERVAL_S = 0.25
-# While the request's process holds its log, lookups are this far apart. The first is sooner if the process writes.
-LOOKUP_INTERVAL_S = 6.0  # It exceeds the time to a dead process's adoption.
+# While the request's process holds its log, lookups are this far apart, and follow only a write of that process.
+LOOKUP_INTERVAL_S = 6.0
 FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
 RETRY_DELAY_S = 0.5
 MAX_SEAL_COUNT = 400  # Per transaction.
@@ -57,8 +58,10 @@ class Close:
     may_be_sealed: bool = False
     record: RequestRecord | None = None  # The final one that pays for all that `write_close` was last asked to.
     is_sealed: bool = False
-    is_looked_up: bool = False
-    first_head_revision: int = 0  # Of its own log.
+    may_be_written: bool = False  # This gateway's log may have a record of the request.
+    head_revision: int = 0  # Of the request's own log, when it was first seen or last searched.
+    lookup_at_s: float = math.inf  # Finite once that log has changed.
+    lookup_delay_s: float = FIRST_LOOKUP_DELAY_S
     is_due: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)  # For a lookup.
 
     @property
@@ -68,6 +71,15 @@ class Close:
     @property
     def writer_id(self) -> str:
         return parse_request_id(self.request_id).writer_id
+
+    def observe_running_log(self, head_revision: int) -> None:
+        """Make a lookup due if the request's process may have written its final record."""
+        self.head_revision = self.head_revision or head_revision
+        if head_revision != self.head_revision:
+            self.lookup_at_s = min(self.lookup_at_s, get_monotonic_s() + self.lookup_delay_s)
+        if get_monotonic_s() >= self.lookup_at_s:
+            self.head_revision, self.lookup_at_s, self.lookup_delay_s = head_revision, math.inf, LOOKUP_INTERVAL_S
+            self.is_due.set()
 
 
 class Closes:
@@ -96,7 +108,7 @@ class Closes:
             try:
                 rollback_count = self._writer.rollback_count
                 is_sealed = await self._wait_for_seal(close)
-                previous = await self._find_record(close.request_id)
+                previous = await self._find_record(close)
                 close.is_final = previous is not None and not previous.record.is_interim
                 if not (is_sealed or close.is_final):
                     continue
@@ -104,6 +116,7 @@ class Closes:
                     close.record = previous.record if previous else None
                     return None
                 if is_sealed and get_monotonic_s() < close.expiry_s:
+                    close.may_be_written = True
                     await self._writer.commit_close(record, rollback_count)
                     close.record = record
                     return record
@@ -118,16 +131,17 @@ class Closes:
         close.is_due.clear()
         self._unsealed[close] = None
         try:
-            await wait_for_event(close.is_due, LOOKUP_INTERVAL_S)
+            await wait_for_event(close.is_due, close.expiry_s - get_monotonic_s())
         finally:
             self._unsealed.pop(close, None)
-        close.is_looked_up = True
         return close.is_sealed
 
-    async def _find_record(self, request_id: str) -> LoggedRequest | None:
+    async def _find_record(self, close: Close) -> LoggedRequest | None:
         async with self._lookup_slots:
+            if not close.may_be_written:
+                return await self._history.find_unclosed_request(close.request_id)
             try:
-                return await self._history.find_request(request_id)
+                return await self._history.find_request(close.request_id)
             except NotFoundError:
                 return None
 
@@ -151,14 +165,8 @@ class Closes:
             elif close.is_final or not head.is_active or head.process_id != close.process_id:
                 close.may_be_sealed = True
                 new_closes.append(close)
-            elif not close.is_looked_up:
-                revision = layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id)
-                close.first_head_revision = close.first_head_revision or revision
-                if (
-                    revision != close.first_head_revision
-                    and get_monotonic_s() >= close.created_at_s + FIRST_LOOKUP_DELAY_S
-                ):
-                    close.is_due.set()
+            else:
+                close.observe_running_log(layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id))
         puts = {layout.SEAL_PREFIX + close.request_id: encode_seal(close.locator, offset) for close in new_closes}
         conditions = {key: layout.get_revision(snapshot, key) for key in (layout.FENCE_KEY, ROLLBACK_KEY, *puts)}
         if puts and await self._store.transact(conditions, puts):

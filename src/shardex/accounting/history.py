@@ -1,5 +1,6 @@
 """Searching the committed requests, which are in the gateways' logs or in the archive."""
 
+import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
 
@@ -8,12 +9,14 @@ from shardex.accounting.archive_client import ArchiveClient, SegmentLostError
 from shardex.accounting.archive_host import SearchSegment
 from shardex.accounting.log import (
     HEADS_SELECTOR,
+    LogTruncatedError,
     decode_heads,
     get_last_sequences,
     iterate_log,
     iterate_logs,
     retry_on_truncation,
 )
+from shardex.accounting.log_index import IndexBucket, get_bucket_key
 from shardex.accounting.seals import decode_seal
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
@@ -34,6 +37,12 @@ def _get_creation_time_ms(request_id: str) -> int:
     return parse_request_id(request_id).created_at_ms
 
 
+def _get_start_sequence(request_id: ParsedRequestId, head: layout.Head) -> int:
+    """Return a sequence that precedes all of the request's records."""
+    is_rewound = request_id.created_at_ms <= 1000 * head.rewound_at_s
+    return min(request_id.sequence, head.rewound_sequence) if is_rewound else request_id.sequence
+
+
 class History:
     def __init__(self, store: Store, archive: ArchiveClient) -> None:
         self._store = store
@@ -43,6 +52,11 @@ class History:
         """Return the request's newest record."""
         parsed = parse_request_id(request_id)
         return await retry_on_truncation(lambda: self._find_request(parsed))
+
+    async def find_unclosed_request(self, request_id: str) -> LoggedRequest | None:
+        """Return the newest record in the request's own log, if any. That takes one read if the log has an index."""
+        parsed = parse_request_id(request_id)
+        return await retry_on_truncation(lambda: self._find_unclosed_request(parsed))
 
     async def find_continued_request(self, request_id: str) -> list[LoggedRequest]:
         """Return the newest record of the request, if it has one, and those of its continuations, in order."""
@@ -85,6 +99,23 @@ class History:
             return logged
         raise NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
 
+    async def _find_unclosed_request(self, request_id: ParsedRequestId) -> LoggedRequest | None:
+        writer_id, query = request_id.writer_id, RequestQuery(request_id.text)
+        bucket_key = get_bucket_key(writer_id, request_id.text)
+        snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(bucket_key))
+        head = layout.decode_entry(snapshot, layout.HEAD_PREFIX + writer_id, layout.Head)
+        bucket = layout.decode_entry(snapshot, bucket_key, IndexBucket)
+        logged = bucket.decode_record(request_id.text)
+        is_absent = (
+            request_id.text not in bucket.records and _get_start_sequence(request_id, head) >= bucket.after_sequence
+        )
+        if (logged or is_absent) and head.sequence <= bucket.last_sequence + NEARBY_BATCH_COUNT:
+            with contextlib.suppress(LogTruncatedError):
+                async for stored in iterate_log(self._store, writer_id, bucket.last_sequence, head.sequence):
+                    logged = next(reversed(select_requests(stored, query)), logged)
+                return logged
+        return await self._search_log(await self._read_log_end(writer_id), request_id, query)
+
     async def _read_log_end(self, writer_id: str, *selectors: Selector) -> Snapshot:
         keys = layout.HEAD_PREFIX + writer_id, layout.ARCHIVE_KEY
         return await self._store.read(*map(Selector, keys), *selectors)
@@ -96,9 +127,8 @@ class History:
         writer_id, is_close = request_id.writer_id, bool(query.writer_id)
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         archived_sequence = state.sequences.get(writer_id, 0)
-        head, start_sequence = decode_heads(snapshot).get(writer_id, layout.Head()), request_id.sequence
-        if request_id.created_at_ms <= 1000 * head.rewound_at_s:
-            start_sequence = min(start_sequence, head.rewound_sequence)
+        head = decode_heads(snapshot).get(writer_id, layout.Head())
+        start_sequence = _get_start_sequence(request_id, head)
         newest: LoggedRequest | None = None
         archive_error: UnavailableError | None = None
         if start_sequence < archived_sequence:

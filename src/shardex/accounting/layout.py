@@ -38,6 +38,7 @@ PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by 
 ADOPTED_TICKETS_KEY = "ledger/adopted-tickets"  # AdoptedTicket by hex ticket ID.
 POOL_TABLE_KEY = "ledger/pools"
 SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
+LOG_INDEX_PREFIX = "ledger/index/"  # + writer ID and bucket index: IndexBucket.
 SEAL_PREFIX = "ledger/seal/"  # + request ID: a request ID of the log that closes it; see `closes`.
 CONTINUATION_PREFIX = "ledger/continuation/"  # + a first request ID and that of a continuation. Its value is empty.
 PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.

@@ -11,7 +11,7 @@ from typing import TypeVar
 from shardex.accounting import layout
 from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import UnavailableError
-from shardex.ledger.batch import OpenChecks
+from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.packing import StoredBatch
 from shardex.store.interface import Selector, Snapshot, Store
 
@@ -102,11 +102,17 @@ async def _read_batches(store: Store, positions: Sequence[tuple[str, int]]) -> l
     return batches
 
 
-async def replay_open_checks(store: Store, writer_id: str, head: layout.Head) -> OpenChecks:
-    """Return the open checks of a writer that has stopped. Its provisional checks are due from its last write."""
+async def replay_open_checks(
+    store: Store, writer_id: str, head: layout.Head, on_batch: Callable[[Batch, int], None] = lambda *_: None
+) -> OpenChecks:
+    """Return the open checks of a writer that has stopped. Its provisional checks are due from its last write.
+
+    `on_batch` receives each replayed batch with its revision.
+    """
     checks = OpenChecks()
     async for stored in iterate_log(store, writer_id, head.replay_sequence - 1, head.sequence):
-        checks.apply_batch(stored.decode_batch(), stored.sequence, stored.revision)
+        checks.apply_batch(batch := stored.decode_batch(), stored.sequence, stored.revision)
+        on_batch(batch, stored.revision)
         if stored.sequence == head.replay_sequence and head.first_check_id:
             for check_id in list(checks.entries)[: list(checks.entries).index(head.first_check_id)]:
                 del checks.entries[check_id]
