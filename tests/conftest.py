@@ -1,6 +1,8 @@
 """Fixtures that run a local co-op, and the order of the tests."""
 
 import contextlib
+import os
+from pathlib import Path
 
 import pytest
 
@@ -38,6 +40,18 @@ async def start_cluster(tmp_path):
             return await clusters.enter_async_context(start_local_cluster(options))
 
         yield start
+
+
+@pytest.fixture
+def break_build(monkeypatch):
+    """`break_build(*defects)` applies defects from faults/broken_build/ to the nodes that start afterwards."""
+
+    def apply_defects(*defects):
+        monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "faults/broken_build"), prepend=os.pathsep)
+        monkeypatch.setenv("SHARDEX_TEST_DEFECTS", ",".join(defects))
+        monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")  # The defects import NumPy before the node sets this.
+
+    return apply_defects
 
 
 @pytest.fixture(scope="module")

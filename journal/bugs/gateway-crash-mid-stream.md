@@ -13,6 +13,9 @@ at most 20 records per second and gateway.
 
 **Second fix.** A front end that survives its scheduler pays for the rest with a [close](../closes.md).
 
+**The first fix was then removed,** because its records were a third of all: 2.89 per `full` request instead of 1.92. A stream is recorded every 25 s again. Its cost is that a gateway
+which is both halves of a stream, as in a co-op with one gateway, again leaves up to 25 s unpaid, as release 066d9f5 did.
+
 **Remainder, and why it cannot be closed.** If the front end is lost, so is the knowledge of what it sent since its last acknowledgement, or, with its scheduler, since the last record. Sending and recording are two writes, and a
 crash can fall between them:
 
@@ -22,6 +25,6 @@ crash can fall between them:
 | Record, then send | Unsent tokens are paid, and each token waits for a commit of up to 100 ms. |
 | Let members claim the rest | They cannot prove delivery, so a coalition could claim work that nobody received. |
 
-**Tests.** In `tests/api/test_billing.py`: `test_stream_is_recorded_soon_after_its_first_and_later_tokens`, and the expected failure
+**Tests.** In `tests/api/test_billing.py`: `test_stream_is_recorded_once_per_interval`, and the expected failure
 `test_crash_would_leave_no_sent_token_unpaid`. The script on real processes demands every token, so it still fails: the members earned 6,016 of
 6,020. A copy that allows 1.5 s of unpaid tokens passes, with 6,468 of 7,072.

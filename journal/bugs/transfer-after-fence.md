@@ -41,7 +41,7 @@ checkpoint, which takes 3 to 10 s when the settler fails over, and a shorter wai
 
 **Third fix.** If the record still lacks its credit after 1 s, the attempt ends, and the next one starts only once the record is durable. Withholding the events
 instead would have left the members' work of those 8 s unpaid. It costs such a stream a failover. On real processes, the stream continued for 1.0 s instead of 8, and the loan was 1,580 instead of 10,700.
-`test_stream_computes_nothing_while_its_record_awaits_credit` in `tests/api/test_billing.py` shows it.
+`test_stream_computes_nothing_while_its_reservation_awaits_credit` in `tests/api/test_billing.py` shows it.
 
 Two further designs were rejected without being built. Neither removes the remainder:
 
@@ -61,15 +61,14 @@ Neither creates a loan. Only a record whose reservation a fence has taken borrow
 
 A later model-run test of the ledger found, by reading, that the third fix misses a withheld tool call. Its tokens are charged only once the call is sent, so its interim
 records cost 0 and never wait for credit. On real processes, an account with 4,000 credit spent all of it during a fence, got the whole call, and borrowed 3,396. Tokens
-queued for a slow client are not recorded either. This is open, and two fixes were rejected without being built:
+queued for a slow client are not recorded either.
 
-- **Reserve the withheld tokens' cost again with each record.** A call that ends before the first such record would still be lent whole.
-- **Charge for a call before sending it,** as for a buffered answer. That would bound the loan, but a stream's record would have to be provisional for only some of its tokens,
-  and the ledger reverses only whole charges.
-
-`test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py` is its expected failure.
+**Fourth fix.** When a gateway notices its fence, it renews the whole remaining reservation of every running request, instead of each record's cost when that is written. A request
+whose account cannot do that ends with 402 at once, before a withheld call is sent, and a stream pauses if the renewal takes over 1 s. This also keeps the loan independent of the 25 s between records.
+Reserving only the withheld tokens' cost with each record would have missed a call that ends before its first record. The cost is that an account which could
+still pay for a stream's actual output, but not for its next 512 tokens, loses that stream.
 
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
-`test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py`. The random schedules of
+the two tests with `spent_elsewhere` in their names in `tests/api/test_billing.py`. The random schedules of
 `test_open_request_schedules.py` now require every account to pay exactly. The script on real processes passes: the requester pays 8,008,
 and the treasury 0.

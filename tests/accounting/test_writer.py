@@ -393,3 +393,12 @@ async def test_requests_are_refused_while_the_store_accepts_no_write(cooperative
     gateway.store.is_partitioned = False
     await asyncio.sleep(1)
     await gateway.commit_request([create_job("member")])
+
+
+@simulate
+async def test_first_request_of_an_account_waits_for_a_slow_store(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    gateway.store.write_delay_s = 9.0
+    await asyncio.sleep(2)
+    await gateway.commit_request([create_job("member")])
+    assert await cooperative.get_balance() == 10**9 - 10

@@ -470,9 +470,8 @@ async def test_edges_of_a_record_with_an_unknown_outcome_are_not_released(monkey
     assert not (engine.auditor.discard_attempt.called or engine.auditor.start_checks.called)
 
 
-async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypatch, exchange, registry):
-    for module in ("policy", "generation"):
-        monkeypatch.setattr(f"shardex.gateway.scheduler.running.{module}.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+async def test_stream_is_recorded_once_per_interval(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.INTERIM_RECORD_INTERVAL_S", 0.2)
     reader, attempt = create_reader(registry.store, registry, endpoint=None), await exchange.start_stream()
 
     async def is_recorded():
@@ -484,13 +483,15 @@ async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypa
 
 
 async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchange):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.FAILOVER_RECORD_DELAY_S", 0.05)
     monkeypatch.setattr("shardex.gateway.scheduler.running.generation.INTERIM_RECORD_INTERVAL_S", 3600)
     start_record = mock.create_autospec(Generation._start_record, side_effect=Generation._start_record)
     monkeypatch.setattr(Generation, "_start_record", start_record)
     attempt, engine = await exchange.send_request(stream=True), exchange.engine
+    (generation,) = engine._waiters
     async with engine.writer._append_lock:
         attempt.emit_tokens(1)
+        generation._schedule_record(generation._billing, 0)
         await wait_until(lambda: exchange.pending_commit_count)
         attempt.emit_tokens(TOKEN_COUNT - 1)
         await wait_until(lambda: not engine.admission.running_count)
@@ -504,31 +505,37 @@ async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchang
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
 )
-async def test_crash_would_leave_no_sent_token_unpaid(monkeypatch, exchange, registry):
-    monkeypatch.setattr(
-        "shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", INTERIM_RECORD_INTERVAL_S
-    )
+async def test_crash_would_leave_no_sent_token_unpaid(exchange, registry):
     await exchange.start_stream()
     assert (await create_reader(registry.store, registry, endpoint=None).get_balance(MEMBER_ID)).pending_credit == 1
 
 
-async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
-    attempt = await exchange.send_request(stream=True)
-    allowances = exchange.engine.writer._allowances
-    allowances.reservations.clear()  # As a fence does.
+def take_reservations(monkeypatch, engine, reserve):
+    """Act as a fence does. `reserve` then replaces the allowances' own method."""
+    allowances = engine.writer._allowances
+    allowances.reservations.clear()
+    monkeypatch.setattr(allowances, "reserve", reserve)
+    engine._handle_fence()
+
+
+def empty_account(monkeypatch, engine):
+    allowances = engine.writer._allowances
     allowances._allowances["alice"].free_credit = 0
-    monkeypatch.setattr(allowances, "reserve", mock.AsyncMock(side_effect=InsufficientCreditError("")))
     monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=WithdrawalPlan()))
-    attempt.emit_tokens(1)
+    take_reservations(monkeypatch, engine, mock.AsyncMock(side_effect=InsufficientCreditError("")))
+
+
+async def test_stream_whose_credit_was_spent_elsewhere_ends_at_the_fence(monkeypatch, exchange):
+    await exchange.start_stream()
+    empty_account(monkeypatch, exchange.engine)
     assert b"has spent this request's reservation" in await exchange.read_response()
+    assert await exchange.wait_for_paid_count() == exchange.final_records[0].loan_credit == 1
 
 
 @pytest.mark.parametrize("is_funded", [False, True])
-async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatch, exchange, is_funded):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
-    attempt, allowances = await exchange.send_request(stream=True), exchange.engine.writer._allowances
-    reserve, is_decided = allowances.reserve, asyncio.Event()
+async def test_stream_computes_nothing_while_its_reservation_awaits_credit(monkeypatch, exchange, is_funded):
+    attempt = await exchange.send_request(stream=True)
+    reserve, is_decided = exchange.engine.writer._allowances.reserve, asyncio.Event()
 
     async def reserve_late(*arguments):
         await is_decided.wait()
@@ -536,8 +543,7 @@ async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatc
             raise InsufficientCreditError("")
         return await reserve(*arguments)
 
-    allowances.reservations.clear()  # As a fence does.
-    monkeypatch.setattr(allowances, "reserve", reserve_late)
+    take_reservations(monkeypatch, exchange.engine, reserve_late)
     attempt.emit_tokens(1)
     await wait_until(lambda: exchange.engine.chains.close_attempt.called, 10)
     await asyncio.sleep(0.1)
@@ -545,37 +551,22 @@ async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatc
     is_decided.set()
     if is_funded:
         await exchange.wait_for_attempt(1)
+        assert len(exchange.engine.writer._allowances.reservations) == 1
     else:
         assert b"has spent this request's reservation" in await exchange.read_response()
         assert len(exchange.attempts) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="transfer-after-fence: the records of a withheld tool call cost nothing"
-)
-async def test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
+async def test_tool_call_whose_credit_was_spent_elsewhere_is_not_lent(monkeypatch, exchange):
     fields = script_tool_call(monkeypatch, CALL_TEXTS[1:], is_strict=True)
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
     attempt = await exchange.send_request(stream=True, max_tokens=3, return_token_ids=False, **fields)
-    writer = exchange.engine.writer
-    allowances, reserve = writer._allowances, writer._allowances.reserve
-
-    async def reserve_from_empty_account(account_id, credit):
-        if credit:
-            raise InsufficientCreditError("")
-        return await reserve(account_id, credit)
-
-    allowances.reservations.clear()  # As a fence does.
-    allowances._allowances["alice"].free_credit = 0
-    monkeypatch.setattr(allowances, "reserve", reserve_from_empty_account)
-    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=WithdrawalPlan()))
-    monkeypatch.setattr(writer, "commit", mock.AsyncMock(side_effect=writer.commit))
     attempt.emit_tokens(1)
-    await wait_until(lambda: writer.commit.called and not exchange.pending_commit_count)
+    empty_account(monkeypatch, exchange.engine)
+    await asyncio.sleep(0.1)
     attempt.emit_tokens(2)
-    await exchange.read_response()
-    await exchange.wait_for_paid_count()
-    assert sum(call.args[0].loan_credit for call in writer.commit.call_args_list) <= 1
+    response = await exchange.read_response()
+    assert b"has spent this request's reservation" in response and b"tool_calls" not in response
+    assert await exchange.wait_for_paid_count() == exchange.final_records[0].loan_credit == 0
 
 
 @pytest.mark.parametrize("has_success", [False, True])

@@ -93,9 +93,10 @@ async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatc
 async def test_answer_that_is_lost_with_its_scheduler_earns_nothing(monkeypatch, exchange, registry, closer, is_fenced):
     monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
     attempt = await exchange.send_request(max_tokens=5)
+    (sink,) = get_scheduler_end(exchange).sinks.values()
     with drop_messages(get_scheduler_end(exchange).channel, messages.StreamResult):
         attempt.emit_tokens(5)
-        await wait_until(lambda: exchange.final_records and not exchange.engine._waiters)
+        await wait_until(lambda: exchange.final_records and sink._is_result_sent)
     if is_fenced:
         exchange.writing.cancel()
         await exchange.engine.writer.close()

@@ -45,9 +45,6 @@ async def test_dropped_choice_reports_no_charge(monkeypatch, exchange, registry)
     assert await read_net_credits(exchange, registry) == (0, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="failed-request-logs-traceback: the waiter gets a second result"
-)
 async def test_request_that_ends_as_it_is_failed_logs_no_traceback(exchange, caplog):
     async def end_generation(_):
         exchange.engine._fail_requests(error := RevokedError("failed"))

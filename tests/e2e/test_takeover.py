@@ -74,8 +74,13 @@ async def test_requests_wait_for_a_takeover_and_the_gateway_gets_its_partition_b
     assert not cluster.registry.convictions.rows and not cluster.registry.suspensions.rows
 
 
+@pytest.fixture
+def frequent_records(break_build):
+    break_build("record_streams_every_second")
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)
-async def test_streams_continue_after_their_schedulers_loss_and_pay_once(cluster, signal_number):
+async def test_streams_continue_after_their_schedulers_loss_and_pay_once(frequent_records, cluster, signal_number):
     schedulers, (_, lost) = await map_schedulers(cluster), cluster.list_nodes(Role.GATEWAY)
     (name,) = [name for name, scheduler_id in schedulers.items() if scheduler_id == lost.id]
     body, block_count = {**BODY, "model": name, "max_tokens": 1500, "ignore_eos": True}, 4 + MODEL_NAMES.index(name)

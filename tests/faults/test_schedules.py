@@ -29,18 +29,6 @@ GATEWAY_KILLS = [PlannedFault(FaultKind.KILL, Role.GATEWAY, 3.0, seed) for seed 
 HONEST_OPTIONS = RunOptions(rate_per_s=15, concurrency=5, member_count=18, behaviors=())
 
 
-@pytest.fixture
-def break_build(monkeypatch):
-    """`break_build(*defects)` applies defects from broken_build/ to the nodes that start afterwards."""
-
-    def apply_defects(*defects):
-        monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "broken_build"), prepend=os.pathsep)
-        monkeypatch.setenv("SHARDEX_TEST_DEFECTS", ",".join(defects))
-        monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")  # The defects import NumPy before the node sets this.
-
-    return apply_defects
-
-
 async def run_and_check(directory, schedule, options):
     require_etcd()
     history = read_history([await run_schedule(directory, schedule, options)])

@@ -201,7 +201,7 @@ class _Scenario:
         }
         nodes = [self.generator.choice(candidates[role]) for role in fault.roles]
         streams = await self._open_streams(list(MODEL_NAMES), STREAM_TOKEN_COUNT)
-        await asyncio.sleep(self.generator.uniform(0, 1.5))  # Before or after the first interim record.
+        await asyncio.sleep(self.generator.uniform(0, 1.5))
         started_at_s = time.monotonic()
         for node in nodes:
             send_signal(node["process"], fault.signal_number)

@@ -32,6 +32,7 @@ POOL_DIVISOR = 4  # A pool takes at most this share of what its account has left
 IDLE_SWEEP_INTERVAL_S = 2.0
 WITHDRAWAL_RETRY_DELAY_S = 0.2
 RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
+SLOW_STORE_TIMEOUT_S = 32.0  # Replaces it while a withdrawal only waits for a store that works.
 MAX_WAITER_COUNT = 4096  # Per account.
 MAX_WITHDRAWAL_COUNT = 200  # Accounts, and partitions, per batch.
 
@@ -73,7 +74,7 @@ class _Allowance:
 class Allowances:
     """The allowances of one incarnation of a writer. `on_demand` is called when a withdrawal is needed."""
 
-    def __init__(self, store: Store, on_demand: Callable[[], None]) -> None:
+    def __init__(self, store: Store, on_demand: Callable[[], None], is_store_failing: Callable[[], bool]) -> None:
         self.reservations: set[Reservation] = set()
         self.returns: dict[str, int] = {}  # By account ID; for the next batch.
         self.writer_count = 1  # Of the co-op.
@@ -81,6 +82,7 @@ class Allowances:
         self.pool_table_revision = 0
         self._store = store
         self._on_demand = on_demand
+        self._is_store_failing = is_store_failing
         self._partition_index = random.randrange(WITHDRAWAL_PARTITION_COUNT)
         self._allowances: dict[str, _Allowance] = collections.defaultdict(_Allowance)
         self._idle_sweep_at_s = 0.0
@@ -116,12 +118,17 @@ class Allowances:
             allowance.free_credit += reservation.credit
 
     def merge_reservation(self, addition: Reservation, reservation: Reservation) -> None:
-        """Move the credit of `addition`. If a fence has taken `reservation`, its records reserve their own cost."""
+        """Move the credit of `addition`. If a fence has taken `reservation`, its renewal reserves the sum."""
+        reservation.credit += addition.credit
         if reservation in self.reservations:
             self.reservations.remove(addition)
-            reservation.credit += addition.credit
         else:
             self.release(addition)
+
+    def reopen_reservation(self, reservation: Reservation) -> None:
+        """Open a reservation of an earlier incarnation, if the allowance covers it."""
+        if reservation.credit <= (allowance := self._allowances[reservation.account_id]).free_credit:
+            self._open_reservation(allowance, reservation)
 
     def reduce_reservation(self, reservation: Reservation, credit: int) -> None:
         """Free up to `credit` of `reservation`, which stays open."""
@@ -250,17 +257,21 @@ class Allowances:
         allowance.waiters.append(waiter)
         self._low_account_ids[reservation.account_id] = None
         self._on_demand()
+        started_at_s = get_monotonic_s()
         try:
-            async with asyncio.timeout(RESERVATION_TIMEOUT_S):
-                await waiter.future
-        except (TimeoutError, asyncio.CancelledError) as error:
+            while not (await asyncio.wait([waiter.future], timeout=RESERVATION_TIMEOUT_S))[0]:
+                waited_s = get_monotonic_s() - started_at_s
+                if allowance.is_starved or self._is_store_failing() or waited_s >= SLOW_STORE_TIMEOUT_S:
+                    raise UnavailableError(
+                        f"credit={reservation.credit} of account_id={reservation.account_id} could not be reserved "
+                        f"within {waited_s:.0f} s: other requests hold it, or the store is unavailable"
+                    )
+            waiter.future.result()
+        except BaseException:
+            if not waiter.future.cancel():
+                waiter.future.exception()  # Marks it as retrieved.
             self.release(reservation)  # It may have been admitted in the same iteration of the event loop.
-            if isinstance(error, asyncio.CancelledError):
-                raise
-            raise UnavailableError(
-                f"credit={reservation.credit} of account_id={reservation.account_id} could not be reserved within "
-                f"{RESERVATION_TIMEOUT_S} s: other requests hold it, or the store is unavailable"
-            ) from None
+            raise
 
     def _list_due_account_ids(self) -> list[str]:
         now_s = get_monotonic_s()

@@ -112,7 +112,7 @@ class LedgerWriter:
         self._overview_builder = OverviewBuilder(store)
         self._suspects: list[Suspect] = []
         self._wakeup = asyncio.Event()
-        self._allowances = Allowances(store, self._wakeup.set)
+        self._allowances = self._create_allowances()
         self._queue: collections.deque[_QueuedRequest] = collections.deque()  # Charged to the allowances.
         self._unfunded_queue: collections.deque[_QueuedRequest] = collections.deque()  # A fence took their credit.
         self._unfinished_commit: tuple[Batch, dict[str, Update]] | None = None  # Its requests lead `_queue`.
@@ -233,6 +233,19 @@ class LedgerWriter:
             self._allowances.merge_reservation(addition, reservation)
         return addition is not None
 
+    def is_reserved(self, reservation: Reservation) -> bool:
+        return reservation in self._allowances.reservations
+
+    async def renew_reservation(self, reservation: Reservation) -> bool:
+        """Open `reservation` again after a fence, waiting for the store if necessary. Return False without credit."""
+        while not self.is_reserved(reservation):
+            replacement = await self._reserve_when_available(reservation.account_id, reservation.credit)
+            if replacement is None:
+                return False
+            self._allowances.release(replacement)
+            self._allowances.reopen_reservation(reservation)
+        return True
+
     def release(self, reservation: Reservation) -> None:
         """Free `reservation`, unless it was already committed or released."""
         self._allowances.release(reservation)
@@ -281,11 +294,6 @@ class LedgerWriter:
         self._unfunded_queue.append(_QueuedRequest(record, future, reservation=reservation, is_close=True))
         self._wakeup.set()
         await future
-
-    def is_awaiting_credit(self, request_id: str) -> bool:
-        """Return whether a fence has taken the credit of a queued record of `request_id`, and none replaces it yet."""
-        tasks = (each.funding_task for each in self._unfunded_queue if each.record.request_id == request_id)
-        return not all(task and task.done() and task.result() for task in tasks)
 
     def set_silent_gateways(self, gateway_ids: Iterable[str]) -> None:
         """Adopt the logs of these gateways sooner."""
@@ -340,6 +348,9 @@ class LedgerWriter:
 
     def count_checks(self, replica_check_count: int = 0, escalation_count: int = 0, screen_count: int = 0) -> None:
         self._check_counts.add_counts(CheckCounts(replica_check_count, escalation_count, screen_count))
+
+    def _create_allowances(self) -> Allowances:
+        return Allowances(self._store, self._wakeup.set, lambda: self.get_failure_duration_s() > 0)
 
     def _require_open(self) -> None:
         if self._is_closed:
@@ -620,7 +631,7 @@ class LedgerWriter:
                 queued.funding_task.cancel()
                 queued.funding_task = None
         self._allowances.fail_waiters(FencedError(str(error)))
-        self._allowances = Allowances(self._store, self._wakeup.set)
+        self._allowances = self._create_allowances()
         self._appender.open_checks.entries.clear()
         self._resolutions.clear()
         self._retained_ids.clear()

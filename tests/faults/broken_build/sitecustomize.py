@@ -132,6 +132,11 @@ def alter_streamed_tokens():
     mock.patch.object(ChoiceSink, "add_token", add_altered_token).start()
 
 
+def record_streams_every_second():
+    """It breaks no promise, and lets a short stream have an interim record."""
+    mock.patch("shardex.gateway.scheduler.running.generation.INTERIM_RECORD_INTERVAL_S", 1.0).start()
+
+
 DEFECTS_BY_ROLE = {
     "member": [
         skip_verification_on_read,
@@ -144,6 +149,7 @@ DEFECTS_BY_ROLE = {
         acknowledge_before_commit,
         commit_twice,
         alter_streamed_tokens,
+        record_streams_every_second,
     ],
 }
 

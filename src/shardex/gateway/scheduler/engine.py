@@ -44,7 +44,7 @@ class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.node_id)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
-        self.writer = LedgerWriter(node.store, node.node_id, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(node.store, node.node_id, self._adopt_checks, self._handle_fence)
         self.auditor = Auditor(node, self.directory, self.writer)
         history = History(node.store, create_archive_client(node.registry, node.endpoint, {}))
         self._closes = Closes(node.store, self.writer, history)
@@ -118,7 +118,9 @@ class Engine:
         model = self._get_model(request.manifest)
         request.reserved_tokens = self.chains.growth.plan_first_step(model, request, sink.is_buffered)
         generation = Generation(request, model, self.chains, sink)
-        self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
+        waiter: asyncio.Future[RequestRecord | ShardexError] = asyncio.get_running_loop().create_future()
+        self._waiters[generation] = waiter
+        start_task(self._run_generation(generation)).add_done_callback(functools.partial(_report_result, waiter, sink))
         try:
             result = await waiter
         except asyncio.CancelledError:
@@ -205,10 +207,28 @@ class Engine:
     def _adopt_checks(self, checks: list[OpenCheck]) -> None:
         self.auditor.adopt_checks(checks)
 
-    def _drop_checks(self) -> None:
+    def _handle_fence(self) -> None:
         self.auditor.drop_checks()
+        for generation in self._waiters:
+            generation.renew_reservation()
 
     async def _report_demand(self) -> None:
         if (tokens_per_s := self.demand.take_report()) is not None:
             failing_ids = self.directory.find_failing_holders()
             await self._node.registry.report_demand(self._node.node_id, tokens_per_s, failing_ids)
+
+
+def _report_result(
+    waiter: asyncio.Future[RequestRecord | ShardexError],
+    sink: OutputSink,
+    task: asyncio.Task[RequestRecord | ShardexError],
+) -> None:
+    if task.cancelled():
+        waiter.cancel()
+    elif waiter.done():  # The request was answered without its record, for which the front end may still wait.
+        if not (sink.is_buffered or task.exception()) and isinstance(record := task.result(), RequestRecord):
+            sink.report_failure(record)
+    elif error := task.exception():
+        waiter.set_exception(error)
+    else:
+        waiter.set_result(task.result())

@@ -187,8 +187,12 @@ class Billing:
         timer = asyncio.get_running_loop().call_later(MAX_CHECK_DELAY_S, handle_timeout)
         is_sent.add_done_callback(start_checks)
 
-    def is_awaiting_credit(self) -> bool:
-        return self._writer.is_awaiting_credit(self._request.request_id)
+    @property
+    def is_funded(self) -> bool:
+        return self._writer.is_reserved(self._reservation)
+
+    async def renew_reservation(self) -> bool:
+        return await self._writer.renew_reservation(self._reservation)
 
     def withdraw_record(self, error: ShardexError) -> None:
         """Make a running `commit_record` raise `error`, unless its record may already be in the store."""

@@ -32,10 +32,8 @@ from shardex.gateway.scheduler.running.first_token import FirstTokenTimer, Phase
 from shardex.gateway.scheduler.running.policy import (
     FAILOVER_RECORD_DELAY_S,
     INTERIM_RECORD_INTERVAL_S,
-    MIN_INTERIM_RECORD_INTERVAL_S,
     RequestPolicy,
     RequestState,
-    compute_stream_record_interval_s,
 )
 from shardex.gateway.streams.ticks import MAX_URGENT_SPARE_S
 from shardex.ledger.records import RequestRecord
@@ -54,7 +52,7 @@ MIN_TOKENS_PER_MISMATCH = 16
 MIN_EARLY_RESERVATION_S = 0.125
 RESERVATION_DELAY_S = 1.5
 FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
-FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fence, and a pause costs a failover.
+MAX_UNFUNDED_DURATION_S = 1.0  # Most reservations are renewed sooner after a fence, and a pause costs a failover.
 
 
 class Generation:
@@ -83,8 +81,8 @@ class Generation:
         self._reservation_due_at_s = get_monotonic_s() + RESERVATION_DELAY_S
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
-        self._unfunded_task: asyncio.Task[None] | None = None  # The record that the next attempt must wait for.
-        self._on_token: Callable[[], None] | None = None  # Schedules a stream's next record.
+        self._billing: Billing | None = None  # From the start of `run` until the last record.
+        self._renewal_task: asyncio.Task[None] | None = None  # While a fence has taken the reservation.
 
     @functools.cached_property
     def _job(self) -> Reservation:
@@ -100,13 +98,18 @@ class Generation:
         if self._wait_timeout and not self._wait_timeout.expired():
             self._wait_timeout.reschedule(0)
 
+    def renew_reservation(self) -> None:
+        """Reserve the request's remaining credit again, if a fence has returned it to the account."""
+        if self._billing and not (self._renewal_task or self._billing.is_funded):
+            self._renewal_task = start_task(self._renew_or_abort(self._billing))
+
     async def run(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> RequestRecord:
         """Return or raise once the committed jobs are durable. Call `release_capacity` before waiting for a client."""
         sink = self._sink
         sink.has_convicted_tokens = self._has_convicted_tokens
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
-        if not sink.is_buffered:
-            self._on_token = functools.partial(self._schedule_stream_record, billing, MIN_INTERIM_RECORD_INTERVAL_S)
+        self._billing = billing
+        self.renew_reservation()
         try:
             await self._run_attempts(billing)
             self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)  # The checks do not wait for the front end.
@@ -153,7 +156,9 @@ class Generation:
     async def _stop_interim_records(self) -> None:
         assert self._record_timer
         self._record_timer.cancel()
-        self._attempt = self._record_timer = self._on_token = self._sink.has_convicted_tokens = None
+        self._attempt = self._record_timer = self._billing = self._sink.has_convicted_tokens = None
+        if self._renewal_task:
+            self._renewal_task.cancel()  # The last record reserves only its own cost.
         if self._record_task:
             await self._record_task
 
@@ -193,8 +198,8 @@ class Generation:
                 await self._run_attempt(billing)
             if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
                 await self._wait_for_capacity()
-            if self._unfunded_task and policy.state is RequestState.READY:
-                await self._wait_for_record(self._unfunded_task)
+            if self._renewal_task and policy.state is RequestState.READY:
+                await self._wait_for_renewal(self._renewal_task)
         if policy.error:
             raise policy.error
 
@@ -248,13 +253,13 @@ class Generation:
         finally:
             self._wait_timeout = None
 
-    async def _wait_for_record(self, task: asyncio.Task[None]) -> None:
+    async def _wait_for_renewal(self, task: asyncio.Task[None]) -> None:
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None) as self._wait_timeout:
                     await asyncio.shield(task)
         finally:
-            self._wait_timeout = self._unfunded_task = None
+            self._wait_timeout = None
 
     async def _run_attempt(self, billing: Billing) -> None:
         policy = self._policy
@@ -345,8 +350,6 @@ class Generation:
             self._chains.admission.record_token(self._job, attempt.issued_at_s)
         self._report_start()
         self.token_ids.append(token_id)
-        if self._on_token:
-            self._on_token()
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
         if attempt.is_first_token:
@@ -452,41 +455,43 @@ class Generation:
             self._record_timer.cancel()
         self._record_timer = loop.call_later(delay_s, self._start_record, billing)
 
-    def _schedule_stream_record(self, billing: Billing, delay_s: float) -> None:
-        self._on_token = None
-        self._schedule_record(billing, delay_s)
-
     def _start_record(self, billing: Billing) -> None:
         self._record_timer = None
         if self._record_task and not self._record_task.done():  # Its record lacks what has happened since it started.
-            self._schedule_record(billing, MIN_INTERIM_RECORD_INTERVAL_S)
+            self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
             return
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
-        if self.token_ids and not self._sink.is_buffered:
-            interval_s = compute_stream_record_interval_s(self._chains.admission.running_count)
-            self._on_token = functools.partial(self._schedule_stream_record, billing, interval_s)
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
-            if self._on_token and self._sink.sent_count < self._sink.released_count:  # An acknowledgement is late.
-                self._on_token()
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
         self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
 
     async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
-        watcher = start_task(self._pause_unfunded_stream(billing))
+        if self._renewal_task:  # Otherwise both would need the credit.
+            await asyncio.wait([self._renewal_task])
         try:
             record = await billing.commit_record(delivered_count, is_interim=True)
         except ShardexError as error:
             self.abort(error)  # Further work could not be paid.
             return
-        finally:
-            watcher.cancel()
         if record.subsidized_job_count or record.loan_credit:
-            self.abort(InsufficientCreditError(f"account_id={record.account_id} has spent this request's reservation"))
+            self._abort_unfunded_request()
 
-    async def _pause_unfunded_stream(self, billing: Billing) -> None:
+    async def _renew_or_abort(self, billing: Billing) -> None:
+        pausing = start_task(self._pause_unfunded_stream())
+        try:
+            if not await billing.renew_reservation():
+                self._abort_unfunded_request()
+        finally:
+            pausing.cancel()
+            self._renewal_task = None
+
+    async def _pause_unfunded_stream(self) -> None:
         """End the attempt, because the treasury may have to lend the credit for whatever it adds."""
         while not self._sink.is_buffered:
-            await asyncio.sleep(FUNDING_POLL_INTERVAL_S)
-            if self._attempt and billing.is_awaiting_credit():
-                self._unfunded_task = self._record_task
+            await asyncio.sleep(MAX_UNFUNDED_DURATION_S)
+            if self._attempt:
                 self._attempt.end(UnavailableError("a fence has taken the request's reservation"))
+
+    def _abort_unfunded_request(self) -> None:
+        message = f"account_id={self.request.account_id} has spent this request's reservation"
+        self.abort(InsufficientCreditError(message))
