@@ -64,7 +64,7 @@ MEAN_BURST_DURATION_S = 15.0
 PROMPT_PASS_ROW_COUNT = 512
 LINK_ROUND_TRIP_COUNT = 5
 KERNEL_S = 0.2  # Of a mean request.
-PASS_OVERHEAD_S = 0.001  # The network is tunnelled on the members' cores.
+MESSAGE_S = 0.0006  # Of a member's time. The network is tunnelled on its cores.
 TIME_SLICE_S = 0.01
 FRAME_S = 0.0002  # Of the scheduler's time.
 
@@ -88,7 +88,7 @@ class SimulatedMember(MemberState):
         self.chain_block, self.usable_blocks = key, {key}
         self.connection = types.SimpleNamespace(received_at_s=0.0, close=lambda _: None)
         self.address = NodeAddress(member_id, "host", 1)
-        self.resumed_at_s, self.is_busy = 0.0, False
+        self.resumed_at_s, self.is_busy, self.message_count = 0.0, False, 0
         self.steps, self.prompt_steps, self.answers = [], collections.deque(), []
         self.report, self.report_at_s = HopTimes(), 0.0
 
@@ -111,6 +111,8 @@ class SimulatedMember(MemberState):
 
     def receive(self, now_s, steps, answer=None):
         self.answers += [answer] if answer else []
+        self.message_count += 1
+        self.world.counts["frames"] += bool(steps)
         for step in steps:
             (self.steps if step.row_count == 1 else self.prompt_steps).append(step)
         if not self.is_busy:
@@ -142,13 +144,13 @@ class SimulatedMember(MemberState):
             return
         compute_s = world.slowdown * (compute_s + costs.pass_s - HOP_OVERHEAD_S)
         stretch = 1 / (1 - self.machine.stolen_share) + self.machine.queueing_s / TIME_SLICE_S
-        duration_s = (compute_s + PASS_OVERHEAD_S) * stretch
+        overhead_s, self.message_count = self.message_count * MESSAGE_S, 0
+        duration_s = (compute_s + overhead_s) * stretch
         report.pass_count += 1
         report.cached_position_count += position_count
         report.compute_s += compute_s
-        report.core_wait_s += duration_s - compute_s - PASS_OVERHEAD_S
-        world.counts["CPU s"] += compute_s + PASS_OVERHEAD_S
-        world.counts["passes"] += 1
+        report.core_wait_s += duration_s - compute_s - overhead_s
+        world.counts["CPU s"] += compute_s + overhead_s
         world.schedule(now_s + duration_s, self._end_pass, steps)
 
     def _end_pass(self, now_s, steps):

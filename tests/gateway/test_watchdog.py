@@ -262,7 +262,7 @@ async def run_stream(
         admission.record_token(job, attempt.issued_at_s)
         attempt.issued_at_s = loop.time()
     assert not tasks.done()
-    return [index for index, member in enumerate(members) if member.backoff_until_s], job.token_count
+    return [index for index, member in enumerate(members) if member.slow_until_s], job.token_count
 
 
 @pytest.mark.parametrize(

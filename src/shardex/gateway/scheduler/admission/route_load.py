@@ -22,9 +22,9 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 # Shares of the token interval.
 FILLED_STEP_SHARE = 0.25  # A chain whose streams take this long to compute is passed over while another has room.
 FRAME_BUDGET_SHARE = 0.35  # The token budget: more streams are divided among frames, which overlap along the chain.
-MAX_STEP_SHARE = 0.95  # No stream is admitted beyond it.
+MAX_STEP_SHARE = 0.85  # No stream is admitted beyond it.
 TARGET_STEP_SHARE = 0.72  # Beyond it, the route is slow.
-TARGET_DELAY_SHARE = 0.6  # Of a remote route. With the token budget, it fills the interval.
+TARGET_DELAY_SHARE = 0.5  # Of a remote route. With the token budget, it is MAX_STEP_SHARE.
 # Shares of a first token's timeout.
 FILLED_PROMPT_SHARE = 0.15
 MAX_FIRST_PROMPT_SHARE = 0.85  # For an account with no prompt waiting, so that a flood cannot lock it out.
@@ -37,6 +37,7 @@ _HOLD_TOKEN_COUNT = 50
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
 _MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
 _MIN_REMOTE_NETWORK_S = 0.002  # Beyond it, the members do not share the scheduler's cores.
+_LASTING_HALF_LIFE_S = 4.0  # A stream that a brief lull admits stays for a minute.
 _HALF_LIFE_S = 1.0  # Of measurements. The time left over from earlier tokens covers a shorter slowdown.
 
 
@@ -117,6 +118,7 @@ class RouteLoad:
         self.used_at_s = now_s
         self.step_delay_s = 0.0  # What the cost model does not explain.
         self._prompt_fit, self._shared_fit = LatencyFit(), shared_fit
+        self._lasting_delay_s = 0.0
         self._overdue_s = 0.0  # Of the prompts that still wait.
         self._prompt_utilization = 0.0  # The largest share of its slack that a recent prompt used.
         self._latency_sum_s, self._step_count = 0.0, 0  # Of the steps since the last update.
@@ -176,10 +178,8 @@ class RouteLoad:
         if job.max_tokens == 1:
             return utilization
         max_step_s = MAX_STEP_SHARE * self.costs.token_interval_s
-        step_s, delay_s = (
-            self._compute_step_s(job.step_s, 1),
-            self.step_delay_s if self.streams else max(self.step_delay_s, shared_delay_s),
-        )
+        step_s = self._compute_step_s(job.step_s, 1)
+        delay_s = max(self.step_delay_s, self._lasting_delay_s if self.streams else shared_delay_s)
         return max(utilization, step_s / max_step_s, (step_s + delay_s) / (max_step_s + job.step_slack_s))
 
     def take_frame(self, now_s: float) -> list[tuple[Reservation, Callable[[], None]]]:
@@ -225,6 +225,8 @@ class RouteLoad:
         self._prompt_fit.update_fit(elapsed_s)
         waiting_s = sum([job.step_s for job in self.prompts])
         self.step_delay_s = max(0.0, self.latency_s - self._compute_step_s(-waiting_s, -len(self.prompts)))
+        lasting_gain = 1 - 0.5 ** (elapsed_s / _LASTING_HALF_LIFE_S)
+        self._lasting_delay_s += lasting_gain * (self.step_delay_s - self._lasting_delay_s)
         waits_s = {job: now_s - job.started_at_s - self.network_s for job in self.prompts if job.started_at_s < now_s}
         overdue_s = [
             wait_s - self._prompt_fit.stretch * job.predicted_s

@@ -65,6 +65,7 @@ class MemberState:
         self.witnessed_job_count = 0  # The number of coming jobs that this gateway witnesses, and draws more often.
         self.is_disputed = False
         self.is_unresponsive = False
+        self.slow_until_s = 0.0
         self.backoff_until_s = 0.0
         self.backed_off_at_s = 0.0  # The latest cause, which may not have extended the backoff.
         self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
@@ -78,7 +79,7 @@ class MemberState:
         return self.is_disputed or self.witnessed_job_count > 0 or time.time() < self.witnessed_until_s
 
     def is_healthy(self, now_s: float) -> bool:
-        return not self.is_unresponsive and now_s >= self.backoff_until_s
+        return not self.is_unresponsive and now_s >= self.backoff_until_s and now_s >= self.slow_until_s
 
     def can_reserve(self, size: JobSize) -> bool:
         (max_memory_bytes, max_spool_bytes), load = self.max_job_size, self.load

@@ -212,9 +212,7 @@ class Router:
         if preferred := [member for member in available if self._is_preferred(member)]:
             return preferred
         # One that refuses every job has the least load, and would get every retry.
-        if self._is_retry:
-            return [min(available, key=lambda member: member.backed_off_at_s)]
-        return [min(available, key=lambda member: member.delays.get_mean_s(self._now_s) or 0.0)]
+        return [min(available, key=lambda member: member.backed_off_at_s)] if self._is_retry else available
 
     def _is_available(self, member: MemberState) -> bool:
         return not member.is_unresponsive and member.lag.has_room()

@@ -14,6 +14,8 @@ import asyncio
 import collections
 import dataclasses
 import enum
+import itertools
+import math
 import weakref
 from collections.abc import Mapping
 from typing import NoReturn
@@ -46,7 +48,9 @@ MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
 MAX_DELAY_SHARE = 0.04
 REMOTE_DELAY_FACTOR = 2
 LOCAL_DELAY_FACTOR = 8  # Members that wait for the same cores differ widely by chance.
-AVOIDANCE_DURATION_S = 10.0  # Since the latest finding.
+# Each change of members adds a route, whose frames cost the same however few streams are left on it.
+AVOIDANCE_DURATION_S = 60.0
+MIN_REROUTE_INTERVAL_S = 5.0
 DELAY_SAMPLE_INTERVAL_S = 0.2
 MIN_SLACK_S = 3.0  # A stream that is further ahead of its deadlines waits for a slow member to recover.
 LATE_MOVE_FACTOR = 1.75  # A stream that a move cannot keep on time moves only if its steps take this many intervals.
@@ -92,7 +96,8 @@ class Watchdog:
         self._planner = planner
         self._jobs = jobs
         self._ping_after_s = MIN_PING_AFTER_S
-        self._slow_members: dict[MemberState, tuple[float, float]] = {}  # Until when, and its excess delay.
+        self._slow_members: dict[MemberState, float] = {}  # With the time per token that a replacement would save.
+        self._rerouted_at_s: dict[str, float] = {}  # By manifest ID.
         self._pinged_at_s: dict[MemberState, float] = {}  # Until the answer.
         self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
@@ -133,31 +138,47 @@ class Watchdog:
                 self._inspect_attempt(attempt, job, now_s)
 
     def _find_slow_members(self, now_s: float) -> None:
-        """Compare the members of the slow routes, and those that could replace a slow one."""
-        self._slow_members = {member: entry for member, entry in self._slow_members.items() if now_s < entry[0]}
-        routes: dict[MemberState, RouteLoad] = {}
-        for route in self._planner.routes.values():
-            if route.is_slow and route.streams:
-                manifest_id = next(iter(route.streams)).manifest_id
-                for block_index, member in enumerate(route.members):
-                    routes[member] = route
-                    if member in self._slow_members:
-                        routes |= dict.fromkeys(self._router.get_loaders((manifest_id, block_index)), route)
-        for member in routes:
+        self._slow_members = {key: delay_s for key, delay_s in self._slow_members.items() if now_s < key.slow_until_s}
+        for (manifest_id, members), route in self._planner.routes.items():
+            is_due = now_s >= self._rerouted_at_s.get(manifest_id, -math.inf) + MIN_REROUTE_INTERVAL_S
+            if is_due and route.is_slow and route.streams and self._slow_members.keys().isdisjoint(members):
+                self._compare_members(manifest_id, route, now_s)
+
+    def _compare_members(self, manifest_id: str, route: RouteLoad, now_s: float) -> None:
+        """Compare each member of a slow route with the fast ones, and with those that could replace it."""
+        alternatives = {
+            member: [each for each in self._router.get_loaders((manifest_id, index)) if each not in route.members]
+            for index, member in enumerate(route.members)
+        }
+        members, delays_s = {*route.members, *itertools.chain(*alternatives.values())}, {}
+        for member in members:
             self._ping_member(member, now_s, DELAY_SAMPLE_INTERVAL_S)
-        delays_s = {member: delay_s for member in routes if (delay_s := member.delays.get_mean_s(now_s)) is not None}
-        fast_delay_s = sorted(delays_s.values())[len(delays_s) // 4] if delays_s else 0.0
-        for member, delay_s in delays_s.items():
-            factor = REMOTE_DELAY_FACTOR if routes[member].is_remote else LOCAL_DELAY_FACTOR
-            if delay_s > MAX_DELAY_SHARE * routes[member].costs.token_interval_s + factor * fast_delay_s:
-                self._slow_members[member] = now_s + AVOIDANCE_DURATION_S, delay_s - fast_delay_s
-                member.backoff_until_s = max(member.backoff_until_s, now_s + AVOIDANCE_DURATION_S)
+            if (delay_s := math.inf if member.is_unresponsive else member.delays.get_mean_s(now_s)) is not None:
+                delays_s[member] = delay_s
+        if len(delays_s) < len(members):
+            return
+        fast_delay_s = sorted(delays_s.values())[len(delays_s) // 4]
+        factor = REMOTE_DELAY_FACTOR if route.is_remote else LOCAL_DELAY_FACTOR
+        for member, others in alternatives.items():
+            best = min(others, key=delays_s.__getitem__, default=None)
+            expected_s = max(fast_delay_s, delays_s[best] if best else 0.0)
+            if MAX_DELAY_SHARE * route.costs.token_interval_s + factor * expected_s < delays_s[member] < math.inf:
+                self._slow_members[member], self._rerouted_at_s[manifest_id] = delays_s[member] - expected_s, now_s
+                member.slow_until_s = now_s + AVOIDANCE_DURATION_S
+                if best:
+                    best.slow_until_s = 0.0
 
     def _move_urgent_stream(self, now_s: float) -> None:
         moves = []
+        has_fast_route: dict[str, bool] = {}  # By manifest ID. It is absent until a healthy route has been measured.
+        for (manifest_id, members), each in self._planner.routes.items():
+            if each.streams and all(member.is_healthy(now_s) for member in members):
+                has_fast_route[manifest_id] = has_fast_route.get(manifest_id, False) or not each.is_slow
         for attempt, job in self._jobs.items():
             route = job.route
-            if route is None or not route.is_slow or (slack_s := job.get_deadline_s() - now_s) >= MIN_SLACK_S:
+            if route is None or not (route.is_slow and has_fast_route.get(job.manifest_id, True)):
+                continue
+            if (slack_s := job.get_deadline_s() - now_s) >= MIN_SLACK_S:
                 continue
             remaining_count = job.max_tokens - job.token_count
             if job.prompt or remaining_count * (route.latency_s - job.costs.token_interval_s) <= max(0.0, slack_s):
@@ -166,7 +187,7 @@ class Watchdog:
                 continue
             for block_index, member in enumerate(attempt.members):
                 if member in self._slow_members and not attempt.ended.done():
-                    is_earlier = remaining_count * self._slow_members[member][1] > _predict_move_s(job)
+                    is_earlier = remaining_count * self._slow_members[member] > _predict_move_s(job)
                     if is_earlier and self._router.count_preferred_members((job.manifest_id, block_index)):
                         moves.append((slack_s, attempt, member))
         if moves:
