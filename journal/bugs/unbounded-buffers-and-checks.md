@@ -1,7 +1,5 @@
 # Some buffers exceed the memory limit, and some checks stay open without bound
 
-**Partly open.**
-
 **Found by** a model-run review of the journal.
 
 **Fixed: unread relayed steps.** Each connection could hold 256 MiB that its peer did not read, with no limit on their number. Backlogs above 1 MiB to
@@ -31,14 +29,22 @@ Full verification still holds its final states, for at most 2,048 tokens per slo
 
 **Tests.** `tests/gateway/test_replica_status.py`, `test_large_screen_goes_to_disk` and `test_span_never_loads_a_whole_edge`.
 
-**Open.**
+**Fixed: a check that was already open.** A replica ran it whole at any limit, if the limit had been lowered, a larger holder was lost, or the gateway had not heard the limit yet.
+It now reads such a block one layer at a time, in the reference implementation, and keeps only the embedding and the output head. Each layer's chunks are hashed whenever they are read.
 
-What | Why the simple fix is wrong
----|---
-A replica runs a check that exceeds its limit if it was opened before the limit was lowered, or before a larger holder was lost, or before the gateway first heard the limit. | Refusing leaves its credit pending and its member's window full. The judge would have to load one layer at a time, for each of 33 runs.
-A check that needs over three quarters of the limit can meet a full queue, which takes the last quarter. | Refusing it would refuse blocks of 17.5 GiB on machines of 32 GiB, which run today.
-A check waits while its replicas are down, its cell's members are all unreachable, or a neighbour sends its edge at 32 KiB/s. | A deadline must end in paying an unchecked job, or in blaming a member that may only be slow. The windows bound the number of such checks.
+We had expected that to be the whole fix. But working memory grows with the positions, and exceeds the weights of a long job. So a replica refuses a check that does not fit even
+then, and its gateway repeats the call. That stops one member's work until a larger holder returns or the limit is raised. Running it could get the replica killed, for all members, at each retry.
 
-The slow growth of etcd's and the services' memory was not measured again.
+| Option | Why not |
+|---|---|
+| Excuse the check | It would pay an unchecked job. |
+| Map the weights from a file | The bytes that run would no longer be those that were hashed. |
+| Admit only requests whose check fits on every holder | One small replica would limit every model's context. |
 
-`test_block_above_the_memory_limit_is_not_loaded_whole` in `tests/replica/test_block_pool.py` is an expected failure.
+**Fixed: a large check beside a full queue.** A check that needed over three quarters of the limit could meet a queue that took the last quarter. A check now counts the queued tensors before
+it starts, and is streamed or refused if they leave too little. While it runs, the queue and the transfers get only the rest.
+
+**Tests.** `tests/replica/test_streamed_blocks.py`, and the last two in `tests/replica/test_judge_queue.py`.
+
+**Left by design.** A check waits while its replicas are down, its members are unreachable, or a neighbour sends its edge at 32 KiB/s. A deadline must end in paying an unchecked job, or in
+blaming a member that may only be slow. The windows bound the number of such checks. The slow growth of etcd's and the services' memory was not measured again.

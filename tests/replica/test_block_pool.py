@@ -98,13 +98,3 @@ async def test_free_memory_is_reported_before_a_block_loads(manifest, live_count
     await use_block(pool, manifest, 1, 2 * GIB)
     await use_block(pool, manifest, 2)
     assert reports == [(5, 0), (6, 1)]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="unbounded-buffers-and-checks: a check that is already open loads its whole block at any limit",
-)
-async def test_block_above_the_memory_limit_is_not_loaded_whole(manifest, live_counts):
-    await use_block(create_pool(0.5), manifest, 1)
-    assert not live_counts

@@ -213,3 +213,24 @@ async def test_frequent_batches_of_a_model_wait_less(model, queue, monkeypatch):
         await queue.judge_claims([model.create_claim(block_index, seed)])
     longest_s, shortest_s = judge_queue.MAX_BATCH_DELAY_S, judge_queue.MIN_BATCH_DELAY_S
     assert list(filter(None, delays_s)) == [longest_s, shortest_s, shortest_s, longest_s]
+
+
+async def test_large_check_leaves_room_for_only_the_first_call(model):
+    with contextlib.closing(JudgeQueue(model.hold_block, 1, 1 << 30, get_spare_bytes=lambda: 0)) as queue:
+        calls = [queue.judge_claims([model.create_claim(1, seed)]) for seed in range(2)]
+        first, second = await asyncio.gather(*calls, return_exceptions=True)
+    assert not first[0].is_mismatch and isinstance(second, OverloadedError)
+
+
+async def test_batch_that_exceeds_the_memory_is_judged_one_job_at_a_time(model):
+    sizes_bytes = []
+
+    def hold_block(manifest, block_index, working_bytes):
+        sizes_bytes.append(working_bytes)
+        if working_bytes == sizes_bytes[0]:
+            raise OverloadedError("the batch does not fit")
+        return model.hold_block(manifest, block_index, working_bytes)
+
+    with contextlib.closing(JudgeQueue(hold_block, 1, 1 << 30)) as queue:
+        await queue.judge_claims([model.create_claim(1, seed) for seed in range(3)])
+    assert [batch[:2] for batch in model.batches] == [(1, 1)] * 3

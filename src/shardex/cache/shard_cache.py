@@ -90,9 +90,16 @@ class ShardCache:
         with self._lock:
             return max(0, free_bytes - min_free_bytes + sum(map(self._count_written_bytes, self._shards)))
 
-    def read_file(self, manifest: VerifiedManifest, file_entry: FileEntry, thread_count: int = 1) -> memoryview:
+    def read_file(
+        self,
+        manifest: VerifiedManifest,
+        file_entry: FileEntry,
+        thread_count: int = 1,
+        byte_ranges: Sequence[range] | None = None,
+    ) -> memoryview:
         """Return the file in private, page-aligned memory, which is hashed after it is filled.
 
+        With `byte_ranges`, only the chunks that overlap one are read. The rest is zero, and takes no memory.
         If a shard is missing or corrupt, evict it and raise VerificationError.
         """
         size_bytes = file_entry.size_bytes
@@ -104,7 +111,8 @@ class ShardCache:
             shard, offset = shards[index], offsets[index]
             for chunk_index in range(shard.key.chunk_count):
                 stop = offset + shard.key.get_chunk_size(chunk_index)
-                shard.read_chunk(chunk_index, content[offset:stop])
+                if byte_ranges is None or any(each.start < stop and offset < each.stop for each in byte_ranges):
+                    shard.read_chunk(chunk_index, content[offset:stop])
                 offset = stop
 
         shards = self.pin_shards(keys)

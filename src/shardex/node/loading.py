@@ -1,16 +1,20 @@
 """Reading a manifest's files through the swarm and the cache, verified."""
 
 import asyncio
+import collections
 import logging
+import re
 from collections.abc import Callable
 from typing import TypeVar
 
 from shardex.errors import NotFoundError, VerificationError
 from shardex.manifest.schema import FileEntry, Manifest, VerifiedManifest
-from shardex.model.arrays import release_pages
-from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.arrays import Array, release_pages
+from shardex.model.checkpoints.safetensors_format import LENGTH_SIZE_BYTES, get_data_offset, parse_header, read_tensors
 from shardex.model.execution.block import Block
+from shardex.model.execution.streamed_block import StreamedBlock
 from shardex.model.execution.weights import MAX_LOADING_THREAD_COUNT
+from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.runtime import Node
 from shardex.swarm.progress import Progress
 
@@ -31,6 +35,39 @@ async def load_block(
     file = get_block_file(manifest, block_index)
     arguments = node, manifest, manifest.content, block_index, drift, node.config.get_core_count()
     return await _consume_file(node, manifest, file, lambda: _read_block(*arguments), on_progress)
+
+
+class BlockParts:
+    """The layers of a block's file, and the rest of it, which `StreamedBlock` reads apart. The file must be cached."""
+
+    def __init__(self, node: Node, manifest: VerifiedManifest, block_index: int) -> None:
+        self._node, self._manifest, self._block_index = node, manifest, block_index
+        self._file = get_block_file(manifest, block_index)
+        self._header = range(get_data_offset(self._read_ranges([range(LENGTH_SIZE_BYTES)])))
+        self._ranges = collections.defaultdict[int | None, dict[str, range]](dict)  # By layer index and tensor name.
+        for name, tensor in parse_header(self._read_ranges([self._header]), self._file.size_bytes).items():
+            match, offset = re.match(r"model\.layers\.([0-9]+)\.", name), self._header.stop + tensor.data_offsets[0]
+            self._ranges[int(match[1]) if match else None][name] = range(offset, offset + tensor.size_bytes)
+
+    def compute_sizes_bytes(self) -> tuple[int, int]:
+        """Return the memory that the streamed block keeps, and what each of its runs adds."""
+        content = self._manifest.content
+        padding_bytes = compute_loaded_size_bytes(content.architecture, content.blocks[self._block_index])
+        padding_bytes -= self._file.size_bytes
+        sizes_bytes = {key: sum(map(len, ranges.values())) for key, ranges in self._ranges.items()}
+        return sizes_bytes.pop(None, 0) + padding_bytes, 2 * max(sizes_bytes.values()) + padding_bytes
+
+    def create_block(self) -> Block:
+        thread_count = self._node.config.get_core_count()
+        return StreamedBlock(self._manifest.content, self._block_index, self._read_tensors, thread_count, release_pages)
+
+    def _read_tensors(self, layer_index: int | None) -> dict[str, Array]:
+        ranges = self._ranges.get(layer_index, {})
+        tensors = read_tensors(self._read_ranges([self._header, *ranges.values()]))
+        return {name: tensors[name] for name in ranges}
+
+    def _read_ranges(self, byte_ranges: list[range]) -> memoryview:
+        return self._node.cache.read_file(self._manifest, self._file, byte_ranges=byte_ranges)
 
 
 async def load_draft_block(node: Node, manifest: VerifiedManifest, thread_count: int) -> Block:

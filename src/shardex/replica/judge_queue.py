@@ -5,6 +5,7 @@ import bisect
 import collections
 import contextlib
 import itertools
+import sys
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
@@ -84,9 +85,19 @@ class _ModelQueue:
 
 
 class JudgeQueue:
-    """Models take turns on the cores. Verdicts are cached by key, so a retry does not repeat the work."""
+    """Models take turns on the cores. Verdicts are cached by key, so a retry does not repeat the work.
 
-    def __init__(self, hold_block: HoldBlock, thread_count: int, max_size_bytes: int) -> None:
+    A large check lowers the capacity to `get_spare_bytes()`. An empty queue takes any call, which evicts idle blocks.
+    """
+
+    def __init__(
+        self,
+        hold_block: HoldBlock,
+        thread_count: int,
+        max_size_bytes: int,
+        get_spare_bytes: Callable[[], int] = lambda: sys.maxsize,
+    ) -> None:
+        self._get_spare_bytes = get_spare_bytes
         self.queued_count = 0
         self.queued_size_bytes = 0
         self.judged_count = 0
@@ -148,9 +159,10 @@ class JudgeQueue:
 
     def _check_capacity(self, queue: _ModelQueue, job_count: int, size_bytes: int) -> None:
         """A model's own usage counts twice, so it stops at about half of the capacity that the others leave."""
+        lacks_memory = self.queued_count and self.queued_size_bytes + size_bytes > self._get_spare_bytes()
         job_count += self.queued_count + queue.job_count
         size_bytes += self.queued_size_bytes + queue.size_bytes
-        if job_count > MAX_QUEUED_JOB_COUNT or size_bytes > self._max_size_bytes:
+        if lacks_memory or job_count > MAX_QUEUED_JOB_COUNT or size_bytes > self._max_size_bytes:
             raise OverloadedError(
                 f"the model's judge queue is full: job_count={queue.job_count}, size_bytes={queue.size_bytes}"
             )
@@ -217,7 +229,10 @@ class JudgeQueue:
                         self._finish_claim(claim, result)
         except Exception as error:  # The callers receive it; it is not cached.
             for claim in itertools.chain(*groups):
-                self._pop_future(claim).set_exception(error)
+                if isinstance(error, OverloadedError) and len(batch) > 1:  # It may fit in memory alone.
+                    await self._run_batch(queue, [claim])
+                else:
+                    self._pop_future(claim).set_exception(error)
 
     async def _compute_results(self, block: Block, layout: ChainLayout, claims: list[Claim]) -> Sequence[Any]:
         compute_results, jobs = claims[0].compute_results, [(claim.job, claim.output) for claim in claims]

@@ -13,10 +13,11 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from shardex.audit.judge import SuspicionCallback, judge_extension
+from shardex.audit.judge import SuspicionCallback, judge_extension, judge_jobs
 from shardex.audit.verdict import Verdict
 from shardex.clock import get_monotonic_s
 from shardex.model.execution.block import Block, KvCache
+from shardex.model.execution.streamed_block import StreamedBlock
 from shardex.model.job import JobInput
 from shardex.model.layout import compute_kv_size_bytes
 
@@ -46,6 +47,8 @@ class PrefixCache:
         self, block: Block, claims: Sequence[tuple[JobInput, bytes]], on_suspicion: SuspicionCallback = lambda _: None
     ) -> list[Verdict]:
         """Like `audit.judge.judge_jobs`."""
+        if isinstance(block, StreamedBlock):  # It has no KV cache.
+            return judge_jobs(block, claims, on_suspicion=on_suspicion)
         return [self._judge_job(block, job, edge, on_suspicion) for job, edge in claims]
 
     def limit_size(self, free_bytes: int) -> None:

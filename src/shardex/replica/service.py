@@ -31,7 +31,7 @@ from shardex.trust.identity import Role
 
 _BLOCK_SWEEP_INTERVAL_S = 5.0
 _MIN_QUEUE_SIZE_BYTES = 8 << 20
-# A queued tensor is in memory twice: decoded, and in its message.
+_TENSOR_COPY_COUNT = 2  # A queued tensor is in memory decoded, and in its message.
 _BLOCK_SHARE_OF_MEMORY, _QUEUE_SHARE_OF_MEMORY = 3 / 4, 1 / 8
 _MAX_PREFIX_SHARE_OF_MEMORY = 1 / 4  # Taken from the blocks' share while they leave it unused.
 
@@ -42,11 +42,21 @@ async def run_replica(node: Node) -> None:
     memory_bytes = node.config.get_usable_memory_bytes()
     prefixes = PrefixCache(int(_MAX_PREFIX_SHARE_OF_MEMORY * memory_bytes))
     blocks = BlockPool(
-        node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes), prefixes.limit_size, storage.release_spare_block
+        node,
+        int(_BLOCK_SHARE_OF_MEMORY * memory_bytes),
+        prefixes.limit_size,
+        storage.release_spare_block,
+        node.config.get_check_memory_limit_bytes(),
     )
     max_queued_bytes = max(_MIN_QUEUE_SIZE_BYTES, int(_QUEUE_SHARE_OF_MEMORY * memory_bytes))
-    transfers = TransferBudget(max_queued_bytes)
-    with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
+
+    def get_spare_bytes() -> int:
+        return blocks.get_spare_bytes() // _TENSOR_COPY_COUNT
+
+    transfers = TransferBudget(max_queued_bytes, get_spare_bytes)
+    queue = JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes, get_spare_bytes)
+    blocks.get_queued_bytes = lambda: _TENSOR_COPY_COUNT * queue.queued_size_bytes
+    with contextlib.closing(queue):
         judge = Judge(node, queue, prefixes)
         node.endpoint.on_request(GetBacklog, judge.answer_backlog, Role.GATEWAY)
         node.endpoint.on_request(GetJudgeStatus, judge.answer_status, Role.GATEWAY)

@@ -1,5 +1,7 @@
 """Bounds the large calls that gateways send at once. The judge queue can refuse one only after it has arrived."""
 
+import sys
+from collections.abc import Callable
 from typing import NamedTuple
 
 from shardex.chain.checks import EndTransfer, ReserveTransfer
@@ -19,7 +21,8 @@ class _Reservation(NamedTuple):
 class TransferBudget:
     """As in the judge queue, a model's own usage counts twice, and one call counts as at most half of the budget."""
 
-    def __init__(self, max_size_bytes: int) -> None:
+    def __init__(self, max_size_bytes: int, get_spare_bytes: Callable[[], int] = lambda: sys.maxsize) -> None:
+        self._get_spare_bytes = get_spare_bytes
         self._max_size_bytes = max_size_bytes
         self._reservations: dict[tuple[Connection, int], _Reservation] = {}
 
@@ -32,7 +35,9 @@ class TransferBudget:
         reserved_bytes = sum(
             each.size_bytes * (1 + (each.manifest_id == request.manifest_id)) for each in self._reservations.values()
         )
-        if reserved_bytes + size_bytes > self._max_size_bytes:
+        total_bytes = request.size_bytes + sum(each.size_bytes for each in self._reservations.values())
+        lacks_memory = self._reservations and total_bytes > self._get_spare_bytes()
+        if lacks_memory or reserved_bytes + size_bytes > self._max_size_bytes:
             raise OverloadedError(f"reserved_bytes={reserved_bytes} leave no room for size_bytes={request.size_bytes}")
         reservation = _Reservation(request.manifest_id, size_bytes, now_s + RESERVATION_TIMEOUT_S)
         self._reservations[connection, request.transfer_id] = reservation

@@ -11,12 +11,13 @@ from shardex.errors import InvalidInputError, TooLargeError
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_admissible
 from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unchecked
+from shardex.model.execution.drift import NoisyMatmul
 from shardex.model.execution.executor import MAX_PASS_ROW_COUNT, Executor, Segment
 from shardex.model.execution.head import Head
 from shardex.model.execution.kv_cache import KvCache
 from shardex.model.execution.layer import ReferenceRun, RunObserver, apply_layer
 from shardex.model.execution.routing import Router
-from shardex.model.execution.weights import WeightLoader
+from shardex.model.execution.weights import LayerWeights, WeightLoader
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
@@ -71,8 +72,7 @@ class Block:
         is_head_embedding = self.layout.is_last and architecture.has_tied_embeddings
         self._embedding = loader.load_embedding() if self.layout.is_first and not is_head_embedding else None
         self._has_scaled_embedding = FAMILIES[architecture.family].has_scaled_embedding
-        self._layers = [loader.load_layer(index) for index in layers]
-        self._executor = Executor(manifest, self.layout, self._layers, thread_count)
+        self._load_layers(loader, thread_count)
         self._head = Head(manifest, loader, drift, thread_count) if self.layout.is_last else None
         layout, contract = self.layout, manifest.contract
         is_int16, rms_limits = layout.input_dtype == "int16", (contract.min_input_rms, contract.max_input_rms)
@@ -210,8 +210,11 @@ class Block:
         run = ReferenceRun(
             self.manifest.architecture, is_kv_int16, matmul, router or Router(), observer or RunObserver()
         )
-        for weights in self._layers:
-            run_unchecked(apply_layer, run, weights, states, first_position if weights is self._layers[-1] else 0)
+        last_index = self.manifest.blocks[self.block_index].stop_layer - 1
+        for weights in self._iterate_layers():
+            run_unchecked(apply_layer, run, weights, states, first_position if weights.layer_index == last_index else 0)
+            if isinstance(matmul, NoisyMatmul):
+                matmul.release_matrices()
         return states[first_position:]
 
     def get_head(self) -> Head:
@@ -229,6 +232,13 @@ class Block:
         else:
             states = widen_values(self._embedding.take(rows, 0))
         return states * self.layout.hidden_size**0.5 if self._has_scaled_embedding else states
+
+    def _load_layers(self, loader: WeightLoader, thread_count: int) -> None:
+        self._layers = [loader.load_layer(index) for index in self.manifest.blocks[self.block_index].layers]
+        self._executor = Executor(self.manifest, self.layout, self._layers, thread_count)
+
+    def _iterate_layers(self) -> Iterator[LayerWeights]:
+        return iter(self._layers)
 
     def _run_jobs(self, jobs: Sequence[JobInput]) -> list[tuple[Array, bytearray]]:
         """Return the states of each job's output rows, and its routing digests."""

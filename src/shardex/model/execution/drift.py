@@ -79,6 +79,10 @@ class NoisyMatmul:
         product *= product_factors
         return product
 
+    def release_matrices(self) -> None:
+        """Call this once the matrices so far have had their last product, so that they can be freed."""
+        self._column_factors.clear()
+
     def _apply_product(self, left: Array, multiply: Callable[[Array], Array]) -> Array:
         product = multiply(left * self.drift.draw_noise_factors(left.shape))
         product *= self.drift.draw_noise_factors(product.shape)

@@ -74,8 +74,9 @@ class WeightLoader:
         self._drift = Drift(drift, os.urandom(32))
         self._on_copied = on_copied
         # One arena of huge pages for all matrices. A fused tensor becomes three, each padded by less than a panel.
-        matrices = [self._get_tensor(name) for name, shape in self._shapes.items() if len(shape) == 2]
-        stacks = [self._get_tensor(name) for name in self._shapes if name.endswith(MXFP4_SUFFIXES)]
+        names = [name for name in self._shapes if name in tensors]  # Loading any other raises an error.
+        matrices = [self._get_tensor(name) for name in names if len(self._shapes[name]) == 2]
+        stacks = [self._get_tensor(name) for name in names if name.endswith(MXFP4_SUFFIXES)]
         self._arena = allocate_huge_pages(
             sum(tensor.nbytes + 3 * PANEL_WIDTH * tensor[:1].nbytes for tensor in matrices)
             + sum(tensor.nbytes + 2 * PANEL_WIDTH * tensor[:, :1].nbytes for tensor in stacks)
