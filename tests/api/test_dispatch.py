@@ -386,3 +386,15 @@ def test_gateway_off_loopback_needs_a_certificate_or_plain_http(tmp_path, settin
     with pytest.raises(InvalidInputError, match="api_plain_http=true"):
         load_certificate()
     assert load_certificate(api_plain_http=True).server_context is None
+
+
+async def test_requests_leave_a_scheduler_whose_steps_are_slow(schedulers, packed_model):
+    frontend, slow, fast = schedulers
+    step_shares = {packed_model.manifest.manifest_id: 2.0}
+    frontend.engine.admission.planner.step_shares = slow.engine.admission.planner.step_shares = step_shares
+    link = frontend.api._completions._dispatcher._links.get_link(slow.node.node_id)
+    link.send_heartbeat()
+    await wait_until(lambda: link.get_step_share(packed_model.manifest.manifest_id))
+    for _ in range(40):
+        await send_request(frontend)
+    assert len(fast.engine.requests) > 30

@@ -1,13 +1,15 @@
 """Selects the scheduler of a request: this gateway's own, or another one.
 
-- A request tries its model's schedulers in a random order that is weighted by their chains. Where a prefix is worth
-  reusing, the order depends only on the account, the model and the prompt's start, so every gateway finds the same.
+- A request tries its model's schedulers in a random order, by their `weights`. Where a prefix is worth reusing, the
+  order depends only on their chains, the account, the model and the prompt's start, so every gateway finds the same.
 - Otherwise the schedulers at other sites come first, so that the loss of a site leaves one half of each stream alive.
 - A refusal precedes all output and costs nothing, so the next scheduler is tried.
 - While a scheduler is unreachable or its partitions are moving, the request waits for up to TAKEOVER_TIMEOUT_S.
 """
 
 import asyncio
+import bisect
+import collections
 import math
 import random
 from collections.abc import Awaitable, Callable, Mapping
@@ -21,11 +23,13 @@ from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.errors import classify_error
 from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters
 from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
+from shardex.gateway.frontend.weights import compute_weights, draw_first_scheduler, is_kept
 from shardex.gateway.request import OversizedRequestError
 from shardex.gateway.streams.local import LocalScheduler
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
+from shardex.trust.identity import Role
 
 TAKEOVER_TIMEOUT_S = 10.0
 MIN_RETRY_DELAY_S = 0.05
@@ -56,17 +60,17 @@ def encode_prompt_start(parameters: ChatParameters | CompletionParameters) -> by
     return msgspec.json.encode(messages[: user_index + 1])
 
 
-def rank_schedulers(chain_counts: Mapping[str, int], affinity_key: bytes | None) -> list[str]:
-    """Weighted rendezvous hashing: each is first in proportion to its chains, and a change moves only its own keys."""
+def rank_schedulers(weights: Mapping[str, float], affinity_key: bytes | None) -> list[str]:
+    """Weighted rendezvous hashing: each is first in proportion to its weight, and a change moves only its own keys."""
 
     def compute_cost(scheduler_id: str) -> float:
         if affinity_key is None:
             fraction = random.random()
         else:
             fraction = int.from_bytes(blake3(affinity_key + scheduler_id.encode()).digest(6)) / 2**48
-        return -math.log1p(-fraction) / chain_counts[scheduler_id] if chain_counts[scheduler_id] else math.inf
+        return -math.log1p(-fraction) / weights[scheduler_id] if weights[scheduler_id] else math.inf
 
-    return sorted(chain_counts, key=compute_cost)
+    return sorted(weights, key=compute_cost)
 
 
 class Dispatcher:
@@ -76,6 +80,9 @@ class Dispatcher:
         self._coverage = coverage
         self._links = links
         self._full_until_s: dict[tuple[str, str], float] = {}  # By scheduler ID and manifest ID.
+        self._open_counts = collections.Counter[str]()  # The requests that a scheduler has, by manifest ID.
+        node.registry.services.add_listener(self._update_gateway_ids)
+        self._update_gateway_ids()
 
     async def dispatch_request(
         self,
@@ -102,7 +109,7 @@ class Dispatcher:
                 if is_full and key not in refusals:
                     refusals[key] = Refusal(OverloadedError("the model is full"), is_temporary=False)
                     continue
-                result = await self._try_scheduler(key[0], serve)
+                result = await self._try_scheduler(key[0], manifest.manifest_id, serve)
                 if not isinstance(result, Refusal):
                     return result
                 refusals[key] = result
@@ -139,29 +146,44 @@ class Dispatcher:
         self, manifest: VerifiedManifest, affinity_key: bytes | None, is_held: bool
     ) -> list[tuple[str, int]]:
         """Return scheduler IDs and chain counts. Unless `is_held`, this gateway is first in its site, to save a hop."""
-        counts, own_id = self._coverage.count_chains(manifest), self._node.node_id
-        scheduler_ids = rank_schedulers(counts, affinity_key)
-        if affinity_key is None:
-            if is_held:
-                scheduler_ids.sort(key=lambda each: not counts[each] or each == own_id)
-            elif own_id in counts and self._scheduler.is_servable(manifest.manifest_id):
-                scheduler_ids.sort(key=lambda each: each != own_id)
-            if own_site := self._get_site(own_id):
-                scheduler_ids.sort(key=lambda each: not counts[each] or self._get_site(each) == own_site)
-        return [(each, counts[each]) for each in scheduler_ids]
+        counts, own_id, manifest_id = self._coverage.count_chains(manifest), self._node.node_id, manifest.manifest_id
+        if affinity_key or len(counts) < 2:
+            return [(each, counts[each]) for each in rank_schedulers(counts, affinity_key)]
+        step_shares = {each: self._links.get_link(each).get_step_share(manifest_id) for each in counts}
+        weights, own_site = compute_weights(counts, step_shares), self._get_site(own_id)
+        ranks = {
+            each: (not count, bool(own_site) and self._get_site(each) == own_site, is_held and each == own_id)
+            for each, count in counts.items()
+        }
+        scheduler_ids = sorted(rank_schedulers(weights, None), key=ranks.__getitem__)
+        best_weights = {each: weights[each] for each in scheduler_ids if ranks[each] == ranks[scheduler_ids[0]]}
+        if own_id in best_weights and self._scheduler.is_servable(manifest_id) and is_kept(own_id, weights, counts):
+            first_id = own_id
+        else:
+            index = bisect.bisect_left(self._gateway_ids, own_id)
+            first_id = draw_first_scheduler(best_weights, index, len(self._gateway_ids), self._open_counts[manifest_id])
+        scheduler_ids.remove(first_id)
+        return [(each, counts[each]) for each in (first_id, *scheduler_ids)]
+
+    def _update_gateway_ids(self, *_: object) -> None:
+        gateway_ids = {each.address.node_id for each in self._node.registry.list_services(Role.GATEWAY)}
+        self._gateway_ids = sorted({self._node.node_id, *gateway_ids})
 
     def _get_site(self, gateway_id: str) -> str:
         service = self._node.registry.services.rows.get(gateway_id)
         return service.get_site() if service else ""
 
-    async def _try_scheduler(self, scheduler_id: str, serve: Serve[ResultT]) -> ResultT | Refusal:
+    async def _try_scheduler(self, scheduler_id: str, manifest_id: str, serve: Serve[ResultT]) -> ResultT | Refusal:
         link = self._links.get_link(scheduler_id)
+        self._open_counts[manifest_id] += 1
         try:
             return await serve(link)
         except (UnavailableError, OversizedRequestError) as error:
             self._links.require_running()
             is_temporary = isinstance(error, UnavailableError) and (error.is_during_takeover or not link.is_reachable())
             return Refusal(error.with_traceback(None), is_temporary)
+        finally:
+            self._open_counts[manifest_id] -= 1
 
 
 def _rank_refusal(refusal: Refusal) -> int:

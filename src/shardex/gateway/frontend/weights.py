@@ -26,6 +26,13 @@ def compute_weights(chain_counts: Mapping[str, int], step_shares: Mapping[str, f
     }
 
 
+def is_kept(own_id: str, weights: Mapping[str, float], chain_counts: Mapping[str, int]) -> bool:
+    """Draw whether a request stays at its front end's own scheduler. All do unless its chains are below the mean."""
+    return random.random() * chain_counts[own_id] * sum(weights.values()) <= weights[own_id] * sum(
+        chain_counts.values()
+    )
+
+
 def draw_first_scheduler(
     weights: Mapping[str, float], frontend_index: int, frontend_count: int, stream_count: int
 ) -> str:
