@@ -8,7 +8,7 @@ from shardex.cluster import processes
 from shardex.cluster.api_client import ApiClient
 from shardex.member import service
 from shardex.member.status import describe_member
-from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S, load_config
+from shardex.node.config import GATEWAY_DRAIN_TIMEOUT_S, MEMBER_DRAIN_TIMEOUT_S, load_config
 from shardex.node.runtime import open_node
 from shardex.trust.identity import Role
 
@@ -68,4 +68,5 @@ async def test_launcher_does_not_kill_a_draining_member(start_cluster, monkeypat
 
 def test_systemd_unit_waits_longer_than_the_drain():
     unit_text = (Path(__file__).parents[2] / "deploy" / "shardex@.service").read_text()
-    assert int(re.search(r"^TimeoutStopSec=(\d+)$", unit_text, re.MULTILINE)[1]) > MEMBER_DRAIN_TIMEOUT_S
+    timeout_s = int(re.search(r"^TimeoutStopSec=(\d+)$", unit_text, re.MULTILINE)[1])
+    assert timeout_s > max(MEMBER_DRAIN_TIMEOUT_S, GATEWAY_DRAIN_TIMEOUT_S)

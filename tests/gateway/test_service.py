@@ -12,14 +12,13 @@ from tests.virtual_time import run_in_virtual_time
 async def test_api_opens_while_the_store_refuses_the_first_writes(monkeypatch):
     engine = mock.Mock(is_starting=True, unrecorded_count=0, start=asyncio.Event().wait)
     engine.auditor.drain, engine.closer.has_sealed_requests = mock.AsyncMock(), lambda: False
-    run_api = mock.AsyncMock()
+    serve_clients = mock.AsyncMock()
     monkeypatch.setattr(service, "Engine", lambda _: engine)
-    monkeypatch.setattr(service, "run_api", run_api)
-    monkeypatch.setattr(service, "create_reader", mock.Mock())
+    monkeypatch.setattr(service, "_serve_clients", serve_clients)
     node = mock.Mock()
     node.registry.has_revocation.return_value = False
     await asyncio.wait_for(service.run_gateway(node), service.START_TIMEOUT_S + 1)
-    run_api.assert_awaited_once()
+    serve_clients.assert_awaited_once()
     engine.writer.close.assert_not_called()
 
 
@@ -34,8 +33,7 @@ async def test_cancelled_gateway_waits_for_its_records_and_closes_its_log(monkey
     engine.closer.has_sealed_requests = lambda: False
     engine.writer.close, engine.auditor.drain, unrecorded_counts = close_writer, asyncio.Event().wait, []
     monkeypatch.setattr(service, "Engine", lambda _: engine)
-    monkeypatch.setattr(service, "run_api", lambda *_: asyncio.Event().wait())
-    monkeypatch.setattr(service, "create_reader", mock.Mock())
+    monkeypatch.setattr(service, "_serve_clients", lambda *_: asyncio.Event().wait())
     node = mock.Mock()
     node.registry.ownership.list_owned_ids.return_value, node.registry.has_revocation.return_value = [], False
     gateway = asyncio.create_task(service.run_gateway(node))

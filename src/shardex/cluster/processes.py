@@ -31,7 +31,8 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 LOOPBACK_HOST = "127.0.0.1"
-STOP_TIMEOUT_S = 25.0  # A gateway needs up to 10 s for open requests, 5 s for checks and 3 s to close its log.
+GATEWAY_ABORT_DELAY_S = 9.0
+STOP_TIMEOUT_S = 25.0  # A gateway needs up to 5 s for checks and 3 s to close its log.
 _NODE_COMMAND = (sys.executable, "-m", "shardex.cli.node_main")
 _POLL_INTERVAL_S = 0.05
 _REAP_INTERVAL_S = 0.25
@@ -154,11 +155,14 @@ class NodeGroup:
     async def stop_nodes(self, directories: list[Path]) -> None:
         """Send SIGTERM, and SIGKILL once no node has ended for STOP_TIMEOUT_S. Return when all have ended.
 
-        Members get MEMBER_DRAIN_TIMEOUT_S in addition.
+        Members get MEMBER_DRAIN_TIMEOUT_S in addition. Gateways get GATEWAY_ABORT_DELAY_S, and then end their requests.
         """
         self._stopping_directories.update(directories)
         try:
             self._send_signals(directories, (signal.SIGTERM, signal.SIGCONT))
+            gateway_directories = list(set(self.list_directories(Role.GATEWAY)).intersection(directories))
+            await self._wait_for_exits(gateway_directories, GATEWAY_ABORT_DELAY_S)
+            self._send_signals(gateway_directories, (signal.SIGINT,))
             member_directories = set(self.list_directories(Role.MEMBER)).intersection(directories)
             await self._wait_for_exits(list(member_directories), MEMBER_DRAIN_TIMEOUT_S)
             await self._wait_for_exits(directories, STOP_TIMEOUT_S)

@@ -45,6 +45,13 @@ async def send_heartbeats(node: Node, is_ready: Callable[[], bool], meter: LoopM
         _send_heartbeat(node, SchedulerHeartbeat(SchedulerState.STOPPING))
 
 
+async def repeat_stop_heartbeats(node: Node) -> NoReturn:
+    """Run while open requests finish, or a new coordinator would take this gateway for lost."""
+    while True:
+        _send_heartbeat(node, SchedulerHeartbeat(SchedulerState.STOPPING))
+        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+
 def _send_heartbeat(node: Node, heartbeat: SchedulerHeartbeat) -> None:
     for connection in list(node.link.pool.connections.values()):
         connection.send(heartbeat)

@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import enum
+import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shardex.accounting.service import create_reader
 from shardex.accounting.writer import FLUSH_TIMEOUT_S
 from shardex.errors import RevokedError
-from shardex.gateway.frontend.server import run_api
+from shardex.gateway.frontend.server import serve_api
+from shardex.gateway.heartbeat import repeat_stop_heartbeats, send_heartbeats
 from shardex.gateway.scheduler.admission.planner import RefusalCause
 from shardex.gateway.scheduler.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
 from shardex.gateway.scheduler.engine import Engine
@@ -18,8 +20,10 @@ from shardex.gateway.scheduler.running.watchdog import FailoverCause
 from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
-from shardex.tasks import run_cleanup, run_together, start_task
+from shardex.tasks import run_together, start_task
 from shardex.trust.revocation import Revocation, RevocationKind
+
+logger = logging.getLogger(__name__)
 
 DRAIN_TIMEOUT_S = 5.0
 START_TIMEOUT_S = 20.0  # The API then opens, so that it can report why the store accepts no write.
@@ -30,7 +34,7 @@ _CauseT = TypeVar("_CauseT", bound=enum.Enum)
 
 
 async def run_gateway(node: Node) -> None:
-    """Serve until cancelled, then record the running requests, and finish open checks for up to DRAIN_TIMEOUT_S."""
+    """Serve until cancelled. Then finish and record the requests, and give open checks DRAIN_TIMEOUT_S."""
     engine = Engine(node)
     _add_metrics(node, engine)
     starting = asyncio.create_task(engine.start())
@@ -45,18 +49,43 @@ async def run_gateway(node: Node) -> None:
         if starting.done():
             starting.result()
             await _wait_for_members(node, engine)
-        stream_server = StreamServer(node, engine)
-        reader = create_reader(node.store, node.registry, node.endpoint)
-        await run_together(
-            run_api(node, stream_server, reader),
-            _wait_for_task(running),
-            _fail_when_revoked(node),
-            collect_garbage_periodically(),
-        )
+        await _serve_clients(node, engine, running)
     finally:
-        await run_cleanup(_drain_engine(engine))
+        await _run_to_completion(_drain_engine(engine))
         running.cancel()
         engine.auditor.close()
+
+
+async def _serve_clients(node: Node, engine: Engine, running: asyncio.Task[None]) -> None:
+    """A cancellation gives the partitions away, and waits for the open streams. Another, or a failure, ends them."""
+    server, resources = StreamServer(node, engine), contextlib.AsyncExitStack()
+    reader = create_reader(node.store, node.registry, node.endpoint)
+    api = await resources.enter_async_context(serve_api(node, server, reader))
+    background = asyncio.create_task(
+        run_together(api.run(), _wait_for_task(running), _fail_when_revoked(node), collect_garbage_periodically())
+    )
+    closing: asyncio.Task[None] | None = None
+    try:
+        await run_together(send_heartbeats(node, server.is_ready, api.loop_meter), _wait_for_task(background))
+    except asyncio.CancelledError:
+        logger.info("stopping once the open requests have ended; SIGINT ends them now")
+        closing = asyncio.create_task(resources.aclose())
+        await run_together(repeat_stop_heartbeats(node), _wait_for_task(closing), _wait_for_task(background))
+        raise
+    finally:
+        api.drain.must_abort = True
+        await _run_to_completion(closing or resources.aclose())
+        background.cancel()
+        await asyncio.wait([background])
+
+
+async def _run_to_completion(awaitable: Awaitable[None]) -> None:
+    """A signal that is meant to end the requests must not cost their records. The caller is already ending."""
+    task = asyncio.ensure_future(awaitable)
+    while not task.done():
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.wait([task])
+    task.result()
 
 
 async def _drain_engine(engine: Engine) -> None:

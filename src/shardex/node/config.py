@@ -23,7 +23,8 @@ from shardex.transport.messages import NodeAddress
 from shardex.transport.sockets import WILDCARD_HOSTS
 from shardex.trust.identity import Role
 
-MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers and deploy/shardex@.service wait longer than this before SIGKILL.
+GATEWAY_DRAIN_TIMEOUT_S = 1800.0  # A stream of a large model lasts ten minutes. deploy/shardex@.service waits longer.
+MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers wait longer than this before SIGKILL.
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
 REMOVED_KEYS = ("cell", "charge_screens")  # Earlier releases saved them in files, where they are ignored.
@@ -76,7 +77,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     api_max_keyless_connections_per_address: PositiveInt = 256
     api_certificate_file: str = ""  # A certificate chain and its private key in PEM; see `uses_api_tls`.
     api_plain_http: bool = False  # Exposes keys and prompts, so set it only behind a proxy that terminates TLS.
-    api_url: str = ""  # The URL that clients and other gateways use; see `get_api_url`.
+    api_url: str = ""  # The URL that clients use; see `get_api_url`.
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
     relay_all_edges: bool = False

@@ -49,6 +49,7 @@ from shardex.gateway.frontend.responses import REQUEST_ID_KEY, create_json_respo
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.selectors import needs_selector, prepare_selector
 from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.frontend.slow_answers import send_when_answered
 from shardex.gateway.frontend.streaming import EventStream
 from shardex.gateway.frontend.token_stream import StreamInterruptedError
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
@@ -177,6 +178,17 @@ class CompletionRoutes:
         received_at_s = get_monotonic_s()
         body = await read_body(request)
         parameters = parse_parameters(body)
+        answer = self._answer_request(request, caller, parameters, body, received_at_s)
+        return await (answer if parameters.stream else send_when_answered(request, answer))
+
+    async def _answer_request(
+        self,
+        request: web.Request,
+        caller: ApiKeyRecord,
+        parameters: ChatParameters | CompletionParameters,
+        body: bytes,
+        received_at_s: float,
+    ) -> web.StreamResponse:
         held = parse_held_request(request, caller.account_id, body)
         await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)

@@ -24,6 +24,7 @@ class RequestDrain:
         """`count_streams` counts those that this gateway schedules, also for the clients of other gateways."""
         self._count_streams = count_streams
         self.is_draining = False
+        self.must_abort = False
         self._requests: dict[asyncio.Task[Any], web.Request] = {}
         self._error: UnavailableError | None = None
 
@@ -44,10 +45,10 @@ class RequestDrain:
     async def drain_requests(
         self, server: web.Server, timeout_s: float, abort_requests: Callable[[UnavailableError], None]
     ) -> None:
-        """The listener must be closed. After `timeout_s`, end the remaining requests with an error."""
+        """The listener must be closed. After `timeout_s`, or once `must_abort` is set, fail the requests."""
         self.is_draining = True
         active_at_s = started_at_s = now_s = get_monotonic_s()
-        while now_s - started_at_s < timeout_s:
+        while now_s - started_at_s < timeout_s and not self.must_abort:
             await asyncio.sleep(_POLL_INTERVAL_S)  # First, because a connection may just have been accepted.
             now_s = get_monotonic_s()
             if self._requests:

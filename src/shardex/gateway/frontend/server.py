@@ -38,8 +38,9 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.frontend.status_route import StatusRoute
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.health import HealthMonitor
-from shardex.gateway.heartbeat import LoopMeter, send_heartbeats
+from shardex.gateway.heartbeat import LoopMeter
 from shardex.gateway.streams.local import LocalScheduler
+from shardex.node.config import GATEWAY_DRAIN_TIMEOUT_S
 from shardex.node.runtime import Node
 from shardex.registry import manifest_use
 from shardex.registry.coverage import Coverage
@@ -52,7 +53,7 @@ logger = logging.getLogger(__name__)
 REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
 KEEPALIVE_TIMEOUT_S = 120.0
-DRAIN_TIMEOUT_S = 9.0
+DRAIN_TIMEOUT_S = GATEWAY_DRAIN_TIMEOUT_S
 _SHUTDOWN_TIMEOUT_S = 0.01  # Follows the drain. aiohttp takes 0 for no limit.
 MAX_HEADER_COUNT = 64
 MAX_READY_LAG_S = 0.25
@@ -167,6 +168,16 @@ class Api:
             web.route(method, path, self._report_errors(handler)) for method, path, handler in routes
         )
         return application
+
+    async def run(self) -> None:
+        """The background work, which open requests also need while they are drained."""
+        await run_together(
+            run_periodically(self.refresh, REFRESH_INTERVAL_S),
+            run_periodically(self.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S),
+            run_periodically(self.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S),
+            self.health.run(),
+            self.loop_meter.run(),
+        )
 
     async def refresh(self) -> None:
         self.connections.evict_excess()
@@ -330,18 +341,3 @@ async def _drain_requests(runner: web.AppRunner, api: Api) -> None:
         await api.drain.drain_requests(cast(web.Server, runner.server), DRAIN_TIMEOUT_S, api.abort_requests)
     finally:
         await run_cleanup(runner.cleanup())
-
-
-async def run_api(node: Node, scheduler: LocalScheduler, ledger_reader: LedgerReader) -> None:
-    """Serve until cancelled. The engine and the ledger writer must outlive this call, which drains open requests."""
-    async with serve_api(node, scheduler, ledger_reader) as api:
-        reporting = run_periodically(api.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S)
-        confirming = run_periodically(api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
-        await run_together(
-            run_periodically(api.refresh, REFRESH_INTERVAL_S),
-            api.health.run(),
-            reporting,
-            confirming,
-            send_heartbeats(node, scheduler.is_ready, api.loop_meter),
-            api.loop_meter.run(),
-        )
