@@ -114,6 +114,17 @@ async def test_row_of_another_format_is_refused(sqlite_store, row_type, version,
         await Table(sqlite_store, "table", row_type, version).get("key")
 
 
+async def test_compressed_table_reads_both_versions(sqlite_store):
+    table, row = Table(sqlite_store, "table", str, 2, [1], zlib_dictionary=b"dictionary"), "dictionary" * 100
+    await Table(sqlite_store, "table", str).put("earlier", row)
+    await table.put("current", row)
+    await table.refresh()
+    assert table.rows == {"earlier": row, "current": row}
+    assert len(table._encode_row(row)) < 30
+    with pytest.raises(InvalidInputError, match="malformed"):
+        table._decode_row("truncated", table._encode_row(row)[:-4])
+
+
 async def test_failed_refresh_raises_in_every_caller(tmp_path):
     store = open_store(f"sqlite://{tmp_path}/absent/store.db")
     table = Table(store, "table", int)

@@ -45,6 +45,12 @@ MAX_REASON_LENGTH = 1000
 MAX_SIGNER_MANIFEST_BYTES = 16 << 20  # About 1,000 manifests of 140 GiB models.
 ROLLBACK_POLL_INTERVAL_S = 1.0
 _SETTINGS_KEY = "current"
+# Every gateway receives every change of a member's row, most of which is field names and repeated manifest IDs.
+_MEMBER_DICTIONARY = (
+    b"\xa8capacity\x86\xacmemory_bytes\xaadisk_bytes\xaacore_count\x01\xb0is_outbound_only\xc2"
+    b"\xb4max_job_memory_bytes\xc0\xafmax_spool_bytes\xcf\x7f\xff\xff\xff\xff\xff\xff\xff\xacpartition_id"
+    b"\xa5block\x92\xd9\x40\xadscreen_blocks\xafadmitted_blocks\xa9is_online\xc3"
+)
 
 
 def create_dispute_table(store: Store) -> Table[DisputeRecord]:
@@ -63,13 +69,13 @@ class Registry:
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
         self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
         # By node ID. Version 1 had cells; placement gives its members partitions, and they keep their blocks.
-        self.members = Table(store, "members", MemberRecord, version=2, earlier_versions=[1])
+        self.members = Table(store, "members", MemberRecord, 2, [1], zlib_dictionary=_MEMBER_DICTIONARY)
         self.services = Table(store, "services", ServiceRecord, version=2, earlier_versions=[1])
         self.partitions = Table(store, "partitions", PartitionRecord)  # By a random partition ID.
         self.outages = Table(store, "outages", OutageRecord)  # By gateway ID.
         self.ownership = Ownership(self.members, self.partitions, self.services)
         self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
-        self.holdings = Table(store, "holdings", Holdings)  # By replica ID.
+        self.holdings = Table(store, "holdings", Holdings, 2, [1], zlib_dictionary=b"")  # By replica ID.
         self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
         self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.

@@ -9,7 +9,7 @@ Every write to a table also puts its marker key. The rules of a mirror:
 """
 
 import asyncio
-import contextlib
+import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Generic, TypeVar
 
@@ -56,6 +56,7 @@ class Table(Generic[RowT]):
     `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` and
     `mirror_tables` change them; the table's own writes do not. Callers must not modify a mirrored row.
     Rows of `earlier_versions` must decode as `row_type`, which ignores removed fields and has defaults for new ones.
+    With a `zlib_dictionary`, which is part of the format, rows of `version` are compressed.
     A change becomes visible only after every earlier change to `dependencies` has.
     """
 
@@ -67,6 +68,7 @@ class Table(Generic[RowT]):
         version: int = 1,
         earlier_versions: Sequence[int] = (),
         dependencies: Sequence["Table[Any]"] = (),
+        zlib_dictionary: bytes | None = None,
     ) -> None:
         self.store = store
         self.name = name
@@ -74,6 +76,7 @@ class Table(Generic[RowT]):
         self.revisions: dict[str, int] = {}
         self.revision = 0
         self._dependencies = dependencies
+        self._zlib_dictionary = zlib_dictionary
         self._version_byte = bytes([version])
         self._readable_version_bytes = [bytes([each]) for each in (*earlier_versions, version)]
         self._decoder = msgspec.msgpack.Decoder(row_type)
@@ -84,7 +87,7 @@ class Table(Generic[RowT]):
         self._rollback: Entry | None = None  # Of ROLLBACK_KEY, at the last refresh.
         self._listeners: list[Callable[[str, RowT | None], None]] = []
         self._watched_marker = (0, 0)  # The revision and the marker's put count of the latest watched write.
-        self._is_watched = False  # Whether the mirror included that write, and the watch has not failed since.
+        self._is_watched = False  # Whether the watch has neither failed nor stalled since that write.
         self._watch_progress = asyncio.Event()  # Replaced whenever it is set.
         self._refresh_lock = asyncio.Lock()
         self._rows_lock = asyncio.Lock()  # Watched writes wait for a read of the rows, since they may follow it.
@@ -234,11 +237,11 @@ class Table(Generic[RowT]):
         marker = markers.entries.get(self._write_marker_key)
         if marker is None:
             return True
-        with contextlib.suppress(TimeoutError):
+        try:
             async with asyncio.timeout(MAX_WATCH_DELAY_S):
-                while self._is_watched and self.revision < marker.revision:
+                while self._is_watched and self._watched_marker[0] <= self.revision < marker.revision:
                     await self._watch_progress.wait()
-        if self.revision < marker.revision:
+        except TimeoutError:
             self._set_watched(False)
         return self.revision >= marker.revision
 
@@ -281,7 +284,7 @@ class Table(Generic[RowT]):
             self._watched_marker = revision, put_count
             if revision > self.revision and is_next and not self._dependencies:
                 self._apply_snapshot(write.puts, [key.removeprefix(self._row_prefix) for key in write.deleted_keys])
-            self._set_watched(revision <= self.revision and not self._dependencies)
+            self._set_watched(not self._dependencies)
             return revision <= self.revision
 
     async def _read_all_rows(self) -> Snapshot:
@@ -318,7 +321,11 @@ class Table(Generic[RowT]):
             transaction.deletes.append(self._row_prefix + key)
 
     def _encode_row(self, row: RowT) -> bytes:
-        return self._version_byte + msgspec.msgpack.encode(row)
+        payload = msgspec.msgpack.encode(row)
+        if self._zlib_dictionary is not None:
+            compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS, memLevel=4, zdict=self._zlib_dictionary)
+            payload = compressor.compress(payload) + compressor.flush()
+        return self._version_byte + payload
 
     def _decode_row(self, key: str, value: bytes) -> RowT:
         if value[:1] not in self._readable_version_bytes:
@@ -326,8 +333,11 @@ class Table(Generic[RowT]):
                 f"table={self.name} key={key} has version=0x{value[:1].hex()}; expected 0x{self._version_byte.hex()}"
             )
         try:
-            return self._decoder.decode(memoryview(value)[1:])
-        except msgspec.DecodeError as error:
+            payload: bytes | memoryview = memoryview(value)[1:]
+            if self._zlib_dictionary is not None and value[:1] == self._version_byte:
+                payload = zlib.decompressobj(-zlib.MAX_WBITS, self._zlib_dictionary).decompress(payload)
+            return self._decoder.decode(payload)
+        except (msgspec.DecodeError, zlib.error) as error:
             raise InvalidInputError(f"table={self.name} key={key} is malformed: {error}") from None
 
 
