@@ -39,7 +39,18 @@ from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
 from shardex.trust.state import TrustState
 
+MAX_DIAL_COUNT = 32
 COUNTER_NAMES = ("leased", "assigned", "admitted", "connections", "revoked", "lease_losses")
+
+
+class PacedEndpoint(Endpoint):
+    """Real members have their own processors, so thousands of handshakes must not stall this process's leases."""
+
+    slots = asyncio.Semaphore(MAX_DIAL_COUNT)
+
+    async def connect(self, *arguments):
+        async with self.slots:
+            return await super().connect(*arguments)
 
 
 class SimulatedMember:
@@ -48,7 +59,7 @@ class SimulatedMember:
         directory = NodeDirectory(directory / identity.node_id)
         directory.create()
         directory.save_certificate(identity, *authority.issue_certificate(identity.node_id, Role.MEMBER))
-        endpoint = Endpoint(Credentials(authority_pem, directory.certificate_path))
+        endpoint = PacedEndpoint(Credentials(authority_pem, directory.certificate_path))
         endpoint._create_connection(False, False)  # Builds the TLS context before the measurement.
         self._coordinators, self._blocks = coordinators, blocks
         self.trust = TrustState()
@@ -124,7 +135,7 @@ def run_members(operator_path, coordinators, block_files, secrets, ramp_s, count
         }
         directory = operator_path.parent / "simulated"
         members = [SimulatedMember(directory, authority, authority_pem, addresses, blocks) for _ in secrets]
-        anonymous_endpoint = Endpoint(Credentials(authority_pem, None))
+        anonymous_endpoint = PacedEndpoint(Credentials(authority_pem, None))
         anonymous_endpoint.on_message(PushRevocations, lambda *_: None, Role.COORDINATOR)
         gc.freeze()
         gc.disable()

@@ -27,5 +27,5 @@ async def plane(create_plane):
 @pytest.fixture
 def short_leases(monkeypatch):
     monkeypatch.setattr(state, "LEASE_DURATION_S", 2.0)
-    for name in ("RENEWAL_INTERVAL_S", "RETRY_DELAY_S", "HEDGE_DELAY_S", "SELECTION_INTERVAL_S"):
+    for name in ("RENEWAL_INTERVAL_S", "RETRY_DELAY_S", "HEDGE_DELAY_S", "SELECTION_INTERVAL_S", "MAX_UNCONNECTED_S"):
         monkeypatch.setattr(link, name, getattr(link, name) / 10)

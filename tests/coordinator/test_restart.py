@@ -5,11 +5,11 @@ from unittest import mock
 
 import pytest
 
-from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.node import link
 from shardex.node.directory import SavedTrust
 from shardex.transport.messages import NodeAddress
+from shardex.trust.revocation import Revocation, RevocationKind
 from shardex.trust.state import LEASE_DURATION_S, TrustState
 from tests.support import wait_until
 from tests.virtual_time import run_in_virtual_time
@@ -75,18 +75,24 @@ async def test_one_handshake_per_member_reconnects_every_member(start_restart, m
     assert restart.count_connections() == [1] * MEMBER_COUNT
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="coordinator-restart-expires-leases: one member's second handshake can precede another's first",
-)
-async def test_concurrent_handshakes_reconnect_every_member(start_restart):
-    """The handshakes that coordinators can complete within a lease are limited, here to one per member."""
+async def test_members_keep_leases_and_learn_revocations_without_any_handshake(start_restart):
     restart = await start_restart(12, link.SECOND_CONNECTION_DELAY_S)
-    restart.release_handshakes(12)
-    await wait_until(lambda: sum(restart.count_connections()) >= 6)  # TimeoutError is no expected failure.
-    deadline_s = get_monotonic_s() + 5
-    await wait_until(lambda: sum(restart.count_connections()) == 12 or get_monotonic_s() > deadline_s)
-    assert restart.count_connections() == [1] * 12
+    revocation = Revocation(RevocationKind.SIGNER, "0" * 64)
+    await restart.plane.revoke(revocation)
+    for member in restart.members:
+        member.trust.get_time_s = lambda get_time_s=member.trust.get_time_s: get_time_s() + LEASE_DURATION_S
+    await wait_until(lambda: all(member.trust.has_lease for member in restart.members))
+    assert all(revocation in member.trust.revocations for member in restart.members)
+    assert restart.count_connections() == [0] * 12
+
+
+async def test_member_that_stays_unconnected_loses_its_lease(start_restart, monkeypatch):
+    (member,) = (await start_restart(1)).members
+    monkeypatch.setattr(link, "MAX_UNCONNECTED_S", 0)
+    get_time_s = member.trust.get_time_s
+    member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S
+    await member.link._renew_with_any()
+    assert not member.trust.has_lease
 
 
 async def test_second_connection_follows_after_its_delay(start_restart, monkeypatch):
@@ -140,11 +146,6 @@ async def test_flapping_coordinator_does_not_hide_the_third():
     assert set(dialled_ports) == {1, 2, 3}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="coordinator-restart-expires-leases: only a new TLS handshake with a coordinator renews a lease",
-)
 async def test_lease_outlasts_a_queue_of_handshakes(start_restart):
     (member,) = (await start_restart(1)).members
     get_time_s = member.trust.get_time_s

@@ -15,6 +15,7 @@ from shardex.registry.registry import Registry
 from shardex.store.table import refresh_tables
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
+from shardex.trust import signed_lease
 from shardex.trust.identity import ENROLLED_ROLES, Identity, Role
 from shardex.trust.revocation import (
     EMPTY_SET_DIGEST,
@@ -29,6 +30,7 @@ from shardex.trust.revocation import (
 logger = logging.getLogger(__name__)
 
 READ_INTERVAL_S = 0.2
+MAX_PENDING_SIGNED_LEASE_COUNT = 8192
 _RESTORED_REASON = "convicted before the store was restored from a backup or an older disk, which lacks the evidence"
 
 
@@ -70,7 +72,8 @@ class LeaseService:
         self._authority_id = authority.node_id
         self._log = RevocationLog(authority)
         self._logged_state = (0, 0)
-        self._waiters: dict[Connection, asyncio.Future[UnavailableError | None]] = {}
+        self._waiters: dict[object, asyncio.Future[UnavailableError | None]] = {}
+        self._pending_signed_count = 0
         self._has_waiters = asyncio.Event()
         self._restore_lock = asyncio.Lock()
         registry.revocations.add_listener(self._push_new_revocations)
@@ -104,6 +107,21 @@ class LeaseService:
             await asyncio.sleep(get_tick_delay_s(READ_INTERVAL_S, time.time()))
             await self._has_waiters.wait()
 
+    async def grant_signed_lease(self, identity: Identity, request: bytes) -> bytes:
+        """Answer a node that waits for its handshake. Anyone may ask, since revocations are public."""
+        set_digest = signed_lease.decode_set_digest(request)
+        if self._pending_signed_count >= MAX_PENDING_SIGNED_LEASE_COUNT:
+            raise OverloadedError(f"{MAX_PENDING_SIGNED_LEASE_COUNT} signed leases are pending")
+        self._pending_signed_count += 1
+        try:
+            await self._wait_for_read(object())
+        finally:
+            self._pending_signed_count -= 1
+        missing = self._log.get_missing(set_digest)
+        if missing is None or len(missing) > signed_lease.MAX_REVOCATION_COUNT:
+            raise UnavailableError("the node's revocations differ too much for a signed lease")
+        return signed_lease.sign_lease(request, missing, identity)
+
     async def _expire_access(self) -> None:
         if any(counts := await expire_uncertain_access(self._registry)):
             logger.warning("the store lost writes, so %d API keys and %d invitations expired; reissue them", *counts)
@@ -117,14 +135,17 @@ class LeaseService:
         self.requested_at_s[connection] = get_monotonic_s()
         if connection in self._waiters:
             raise OverloadedError("this connection already has a lease request pending")
-        self._waiters[connection] = waiter = asyncio.get_running_loop().create_future()
-        self._has_waiters.set()
-        if failure := await asyncio.shield(waiter):
-            raise UnavailableError(f"the coordinator cannot read the store: {failure}")
+        await self._wait_for_read(connection)
         self.granted_count += 1
         missing = self._log.get_missing(request.set_digest)
         coordinators = [service.address for service in self._registry.list_services(Role.COORDINATOR)]
         return LeaseGrant(self._log.entries if missing is None else missing, missing is None, coordinators)
+
+    async def _wait_for_read(self, caller: object) -> None:
+        self._waiters[caller] = waiter = asyncio.get_running_loop().create_future()
+        self._has_waiters.set()
+        if failure := await asyncio.shield(waiter):
+            raise UnavailableError(f"the coordinator cannot read the store: {failure}")
 
     def _forget_connection(self, connection: Connection) -> None:
         self.requested_at_s.pop(connection, None)

@@ -9,7 +9,7 @@ import random
 from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.node.directory import NodeDirectory, SavedTrust
 from shardex.node.messages import (
     MAX_RESTORED_REVOCATION_COUNT,
@@ -22,9 +22,11 @@ from shardex.tasks import run_in_thread_to_completion, run_together, start_task,
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
+from shardex.transport.plain_calls import call_plainly
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
 from shardex.trust.revocation import EMPTY_SET_DIGEST
+from shardex.trust.signed_lease import create_lease_request, verify_lease
 from shardex.trust.state import LEASE_DURATION_S, TrustState
 
 logger = logging.getLogger(__name__)
@@ -39,8 +41,11 @@ FAILURE_MEMORY_S = 60.0  # Afterwards a recovered coordinator gets its share of 
 MEMBER_CONNECTION_COUNT = 2
 # Handshakes are expensive, so a member tries other coordinators no more often than this.
 SELECTION_INTERVAL_S = 10.0
-# After all coordinators restart, a member's second handshake must not delay another's first, which saves its lease.
+# After all coordinators restart, a member's second handshake must not delay another's first.
 SECOND_CONNECTION_DELAY_S = LEASE_DURATION_S
+# The handshakes of a large co-op can outlast a lease, so a node without a connection asks for a signed one.
+SIGNED_LEASE_MARGIN_S = 12.0  # Of its remaining lease.
+MAX_UNCONNECTED_S = 90.0  # A node whose certificate is refused must still lose its lease.
 
 
 class CoordinatorLink:
@@ -59,6 +64,7 @@ class CoordinatorLink:
         self._is_connected_to_all = True
         self._has_been_connected = False
         self._single_until_s = 0.0  # Until then, no second coordinator is dialled unless the first one fails.
+        self._renewed_at_s = -math.inf  # Through a connection.
         self._failed_at_s: dict[str, float] = {}
         self._unresponsive_ids: set[str] = set()
         self._renewing_connections: set[Connection] = set()
@@ -167,6 +173,7 @@ class CoordinatorLink:
     async def _renew_with_any(self) -> bool:
         if not self.pool.connections:
             self.last_error = str(self._create_unreachable_error())
+            await self._try_signed_lease()
         for connection in sorted(
             set(self.pool.connections.values()) - self._renewing_connections, key=self._get_preference
         ):
@@ -177,6 +184,22 @@ class CoordinatorLink:
             self._failed_at_s[connection.peer_id] = get_monotonic_s()
         self._end_single_connection()
         return False
+
+    async def _try_signed_lease(self) -> None:
+        trust, is_recent = self._trust, get_monotonic_s() < self._renewed_at_s + MAX_UNCONNECTED_S
+        addresses = [each for each in self._coordinators if not trust.is_service_revoked(each.node_id)]
+        if not (addresses and is_recent and trust.lease_remaining_s < SIGNED_LEASE_MARGIN_S):
+            return
+        address, request = random.choice(addresses), create_lease_request(trust.set_digest)
+        requested_at_s = trust.get_time_s()
+        try:
+            answer = await call_plainly(address.host, address.port, request, CALL_TIMEOUT_S)
+            trust.add_revocations(verify_lease(request, answer, address.node_id))
+        except (UnavailableError, VerificationError) as error:
+            logger.debug("no signed lease: %s", error)
+        else:
+            trust.extend_lease(requested_at_s)
+            self._has_renewed.set()
 
     def _end_single_connection(self) -> None:
         if self._single_until_s:
@@ -206,6 +229,7 @@ class CoordinatorLink:
             self._has_current_signatures, self._saved_state = True, (b"", [])
             self._is_trust_unsaved.set()
         self._trust.extend_lease(requested_at_s)
+        self._renewed_at_s = get_monotonic_s()
         self._has_renewed.set()
         if grant.coordinators != self._coordinators:
             self._coordinators = grant.coordinators

@@ -13,6 +13,7 @@ from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.observation import Observer
 from shardex.transport.paced_listener import PacedListener
+from shardex.transport.plain_calls import PlainHandler
 from shardex.transport.sockets import connect_socket
 from shardex.transport.tls import Credentials, create_context
 from shardex.trust.identity import Role
@@ -59,6 +60,11 @@ class Endpoint(Dispatcher):
             raise UnavailableError(f"cannot listen on {host}:{port}: {error}") from None
         self._servers.append(server)
         return server.port
+
+    def on_plain_call(self, handler: PlainHandler) -> None:
+        """Answer `plain_calls` on the ports that are open."""
+        for server in self._servers:
+            server.plain_handler = handler
 
     async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
         """Dial a peer whose certificate must have `role` and `node_id`, where given."""
