@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from shardex.chain.frames import HOP_COST
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.chain.messages import Step
 from shardex.member.batcher import INITIAL_COST_PER_S, MAX_BURST_TOKEN_COUNT, MAX_INLINE_COST, Batcher
@@ -170,6 +171,23 @@ async def test_short_prompt_is_sliced_only_beside_a_stream_of_an_earlier_burst(t
     member.passes.clear()
     await wait_for_jobs([member.start_job(bytes(60))])
     assert (len(member.passes) > 1) == (token_count == MAX_BURST_TOKEN_COUNT)
+
+
+@run_in_virtual_time
+async def test_member_without_a_core_keeps_its_slices_worth_their_hops():
+    member = FakeMember(SMALL_PARAMETER_COUNT)
+    await wait_for_jobs([member.start_job(b"s", interval_s=0.12)])
+    run_steps = member.run_steps
+
+    def run_steps_after_waiting(steps):
+        member.loop._selector.now_s += 0.2
+        return run_steps(steps)
+
+    member.run_steps = run_steps_after_waiting
+    await wait_for_jobs([member.start_job(bytes(60_000), interval_s=0.12)])
+
+    costs = [len(step.payload) * SMALL_PARAMETER_COUNT for (step,) in member.passes[1:-1]]
+    assert min(costs) >= 7 * HOP_COST
 
 
 @run_in_virtual_time

@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 # Costs are in multiplications; see `ChainLayout.compute_step_cost`.
 MAX_INLINE_COST = 500_000_000  # About 10 ms. A larger pass runs in a thread, so that pings and leases are answered.
 INITIAL_COST_PER_S = 2e10
+# A member that waits for a core measures a low speed. Shorter slices would add hops to the overload that causes it.
+MIN_PACED_SLICE_COST = 8 * HOP_COST
 # Prompts are divided so that a new request waits this long at most, unless the pieces would be inefficient.
 MAX_PREFILL_DURATION_S = 0.1
 MIN_EFFICIENT_TOKEN_COUNT = 64
@@ -290,7 +292,7 @@ class Batcher:
         if self._has_priority_streams():
             wait_s = max(self._compute_slack_s(), min([job.ticket.max_decode_wait_s for job in self._streams]))
             duration_s = max(MIN_PREFILL_DURATION_S, self._decode_duration_s, min(duration_s, wait_s))
-        return duration_s * self._cost_per_s
+        return max(duration_s * self._cost_per_s, MIN_PACED_SLICE_COST if self._interval_s else 0)
 
     def _take_prefill_pass(self) -> Pass | None:
         """Take the rows of the most urgent prompts that fit the budget. Only the first one may stay incomplete."""
