@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.gateway.scheduler.running.growth import STEP_TOKEN_COUNT
 from shardex.model import standin
+from shardex.node.config import update_config
 from tests.e2e.test_credit import create_api_key, run_command
 from tests.support import fetch_metric
 
@@ -64,6 +66,27 @@ async def test_streams_that_outgrow_their_chain_together_all_complete(start_clus
         assert await collect_stream(client, bodies[0] | {"max_tokens": 600}) == (results[0][0][:600], "length")
     totals = json.loads(await run_command(cluster, "check-ledger", "--json"))["totals"]
     assert totals["pending"] == 4 * (3 * 1300 + 600)
+
+
+async def test_stream_moves_to_a_member_that_can_hold_it(start_cluster):
+    cluster = await start_cluster(member_count=8, drift=0.0)
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        member_ids = {each["block_index"]: each["id"] for each in (await client.get_json("/v1/members"))["data"]}
+        for node in (each for each in cluster.description.nodes if each.id in member_ids.values()):
+            update_config(Path(node.data_dir), node.role, {"max_job_memory_bytes": 500 << 10})  # For one step.
+            await cluster.restart_node(node)
+        await cluster.wait_until_ready()
+        while not await fetch_metric(cluster, "pauses_total"):  # A route may have only the large members.
+            token_ids, reason = await collect_stream(client, BODY | {"max_tokens": 1000})
+            assert (len(token_ids), reason) == (1000, "length")
+        assert await fetch_metric(cluster, "failovers_full_total") == 0
+
+
+async def test_answer_ends_at_the_models_context_length(start_cluster):
+    cluster = await start_cluster(member_count=4)
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        token_ids, reason = await collect_stream(client, BODY | {"prompt": [5] * 8100, "max_tokens": 32_000})
+    assert (len(token_ids), reason) == (standin.CONTEXT_LENGTH - 8100, "length")
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])

@@ -42,8 +42,8 @@ BAD_BODIES = {
     "negative_token": (encode_body(prompt=[-1]), 400, "token ID -1"),
     "token_beyond_vocabulary": (encode_body(prompt=[1, 1024]), 400, "token ID 1024"),
     "prompt_beyond_context": (encode_body(prompt="ba " * 9000), 400, "context length, 8192"),
-    "output_beyond_context": (encode_body(max_tokens=8190), 400, "context length, 8192"),
-    "long_full_verification": (encode_body(max_tokens=4000, verification="full"), 400, "full verification"),
+    "prompt_fills_context": (encode_body(prompt=[5] * 8192), 400, "context length, 8192"),
+    "long_full_verification": (encode_body(prompt=[5] * 2048, verification="full"), 400, "full verification"),
     "unknown_parameter": (encode_body(typical_p=0.1), 400, "typical_p"),
     "unknown_model": (encode_body(model="../standin-0"), 404, "../standin-0"),
 }
