@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from benchmarks.blocks import FORMATS, create_block
 from shardex.model.arrays import allocate_pages
 from shardex.model.execution import matrix
 from shardex.model.execution.drift import Drift, NoisyMatmul
@@ -36,3 +37,13 @@ def test_noise_of_repeated_rows_does_not_average_out():
     matmul, expected = NoisyMatmul(Drift(1e-3, b"seed"), 0), row @ values.T
     mean = np.concatenate([weights.multiply_rows(row.repeat(50, 0), matmul) for _ in range(16)]).mean(0)
     assert (mean - expected).std() / expected.std() == pytest.approx(2**0.5 * 1e-3, rel=0.15)
+
+
+@pytest.mark.parametrize("format_name", FORMATS)
+def test_tiled_reference_product_equals_that_of_single_panels(monkeypatch, format_name):
+    monkeypatch.setattr(matrix, "_TILE_CHANNEL_COUNT", 96)  # It does not divide the input size.
+    monkeypatch.setattr(matrix, "MAX_SLICE_WEIGHT_COUNT", 96 * 192)
+    weights = create_block("tiny", format_name, 1, "int16", 1)[0]._layers[0].mlp.gate
+    inputs = np.random.default_rng(0).standard_normal((64, weights.input_size))
+    expected = np.concatenate([weights.multiply_rows(rows, np.matmul) for rows in np.split(inputs, 2)])
+    np.testing.assert_allclose(weights.multiply_rows(inputs, np.matmul), expected, atol=1e-12)

@@ -23,6 +23,8 @@ _FORMAT_IDS: dict[np.dtype[np.generic], int] = {
 MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
 MAX_SERIAL_SLICE_COUNT = 16  # The reference product of a larger matrix uses threads.
 MAX_REFERENCE_THREAD_COUNT = 8  # Each holds one widened slice.
+# BLAS copies the inputs once per product, so many rows are multiplied by squarer tiles instead of single panels.
+_MIN_TILED_ROW_COUNT, _TILE_CHANNEL_COUNT = 64, 1024
 _MAX_KERNEL_ROW_COUNT = 256  # So that a product fits in the workspace of a block's pass.
 
 
@@ -70,12 +72,12 @@ class Matrix:
             panels = (rows[name] if name else rows.view(view.dtype)).reshape(-1, *view.shape[1:])
             view[start_row // PANEL_WIDTH :][: len(panels)] = panels
 
-    def read_rows(self, indices: Array) -> Array:
-        """Return the rows at `indices`, widened exactly to float32."""
-        index = (indices >> 6, indices >> 5 & 1, indices >> 4 & 1, indices & 15)
+    def read_rows(self, indices: Array, group_indices: slice = slice(None)) -> Array:
+        """Return the rows at `indices`, widened exactly to float32. `group_indices` selects part of quantized ones."""
+        index = (indices >> 6, indices >> 5 & 1, indices >> 4 & 1, indices & 15, group_indices)
         if not self._dtype.names:
             return widen_values(self._fields[""][index].view(self._dtype))
-        groups = np.empty((len(indices), self.input_size // GROUP_SIZE), self._dtype)
+        groups = np.empty((len(indices), len(range(self.input_size // GROUP_SIZE)[group_indices])), self._dtype)
         for name, view in self._fields.items():
             groups[name] = view[index]
         return widen_values(groups)
@@ -113,19 +115,36 @@ class Matrix:
         """Widen one slice of the weights at a time."""
         product = np.empty((len(inputs), pad_to_panels(self.output_size)), inputs.dtype)
         product_panels = product.reshape(len(inputs), -1, PANEL_WIDTH).transpose(1, 0, 2)
-        row_slices = list(iterate_row_slices(product.shape[1], self.input_size))
+        slice_count = len(row_slices := list(iterate_row_slices(product.shape[1], self.input_size)))
+        if is_tiled := slice_count > 1 and matmul is np.matmul and len(inputs) >= _MIN_TILED_ROW_COUNT:
+            row_slices = list(iterate_row_slices(product.shape[1], min(self.input_size, _TILE_CHANNEL_COUNT)))
 
         def multiply_slice(rows: slice) -> None:
             panels = slice(rows.start // PANEL_WIDTH, rows.stop // PANEL_WIDTH)
-            matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
+            if not is_tiled:
+                matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
+                return
+            product[:, rows] = 0
+            for start in range(0, self.input_size, _TILE_CHANNEL_COUNT):
+                channels = slice(start, start + _TILE_CHANNEL_COUNT)
+                product[:, rows] += inputs[:, channels] @ self._read_tile(panels, channels, inputs.dtype)
 
-        if len(row_slices) <= MAX_SERIAL_SLICE_COUNT:
+        if slice_count <= MAX_SERIAL_SLICE_COUNT:
             for rows in row_slices:
                 multiply_slice(rows)
         else:
             with ThreadPoolExecutor(min(self.thread_count, MAX_REFERENCE_THREAD_COUNT), "reference") as pool:
                 list(pool.map(lambda rows: run_unchecked(multiply_slice, rows), row_slices))
         return product
+
+    def _read_tile(self, panels: slice, channels: slice, dtype: np.dtype[np.generic]) -> Array:
+        """Return an array of shape (channel, column). `channels` are whole groups."""
+        if self._dtype.names:
+            indices = np.arange(panels.start * PANEL_WIDTH, panels.stop * PANEL_WIDTH)
+            groups = slice(channels.start // GROUP_SIZE, channels.stop // GROUP_SIZE)
+            return self.read_rows(indices, groups).astype(dtype, copy=False).T
+        weights = self._fields[""][panels, ..., channels].view(self._dtype).transpose(4, 0, 1, 2, 3).astype(dtype, "C")
+        return weights.reshape(len(weights), -1)
 
     def _read_panels(self, panels: slice, dtype: np.dtype[np.generic]) -> Array:
         """Return an array of shape (panel, channel, column)."""
