@@ -183,6 +183,7 @@ def format_report(phase, report):
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
+        f"latency p50 {report['latency_ms'].get('p50')} ms; "
         f"refusal p50 {report['refusal_ms'].get('p50')} p99 {report['refusal_ms'].get('p99')} ms; "
         f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}; "
         f"client CPU ms per offered request {report['client_cpu_ms_per_request']:.2f}; "

@@ -12,7 +12,7 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.router import MAX_ROTATION_DURATION_S, RoutedJob, Router
+from shardex.gateway.scheduler.routing.router import MAX_ROTATION_DURATION_S, MIN_STANDBY_DURATION_S, RoutedJob, Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
@@ -233,3 +233,19 @@ def test_chains_are_arranged_again_when_a_member_becomes_reachable():
     directory.introducer.revision += 1
     router.maintain_chains({"model": BLOCK_COUNT}, {})
     assert not any(select_route(router).relayed_edges[1] for _ in range(20))
+
+
+def test_jobs_stay_with_a_standby_for_a_while_after_its_holder_has_recovered(model, monkeypatch):
+    clock = types.SimpleNamespace(now_s=1000.0)
+    monkeypatch.setattr("shardex.gateway.scheduler.routing.router.get_monotonic_s", lambda: clock.now_s)
+    router, directory = create_router(1)
+    holder, standby = directory.members["1-0"], MemberState("standby")
+    standby.usable_blocks = holder.usable_blocks
+    directory.loaders["model", 1].append(standby)
+    holder.is_unresponsive = True
+    (detour,) = count_routes(router, model.layout, 5)
+    holder.is_unresponsive = False
+    assert detour[1] is standby
+    assert list(count_routes(router, model.layout, 250)) == [detour]
+    clock.now_s += MIN_STANDBY_DURATION_S
+    assert [route[1] for route in count_routes(router, model.layout, 5)] == [holder]

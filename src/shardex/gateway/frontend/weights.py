@@ -1,6 +1,6 @@
 """How a front end divides a model's requests among its schedulers. No I/O and no clock.
 
-- A scheduler's weight is its chains, and falls with their step time. That time includes the members' work, their
+- A scheduler's weight is its chains, and falls with their token times. These include the members' work, their
   machines' delays and the scheduler's event loop, so requests leave each of those before it has to refuse.
 - A link costs the same writes whatever it carries. So the schedulers are laid along a circle by weight, and each front
   end draws its first choice from an arc of its own. Together, equal front ends cover the circle evenly.
@@ -12,16 +12,16 @@ import math
 import random
 from collections.abc import Mapping
 
-STEP_TIME_SCALE = 0.2  # Of the token interval. A chain that is so much slower gets 1/e as many requests.
+SHARE_SCALE = 0.2  # A chain that needs so much more of its deadlines gets 1/e as many requests.
 STREAMS_PER_LINK = 16  # A front end with more widens its arc.
 _MAX_EXPONENT = 5.0  # The slowest chain still gets a few requests, which measure it.
 
 
 def compute_weights(chain_counts: Mapping[str, int], step_shares: Mapping[str, float]) -> dict[str, float]:
-    """`step_shares` has each scheduler's step time, divided by the token interval. Both are by scheduler ID."""
+    """Both arguments are by scheduler ID; see `LocalScheduler.get_step_shares`."""
     min_share = min(step_shares.values(), default=0.0)
     return {
-        key: count * math.exp(-min(_MAX_EXPONENT, (step_shares[key] - min_share) / STEP_TIME_SCALE))
+        key: count * math.exp(-min(_MAX_EXPONENT, (step_shares[key] - min_share) / SHARE_SCALE))
         for key, count in chain_counts.items()
     }
 

@@ -69,7 +69,7 @@ class LocalScheduler(Protocol):
         """Return the most tokens that the co-op's members can hold, and its replicas can check."""
 
     def get_step_shares(self) -> dict[str, float]:
-        """Return, by the manifest ID of each model in use, its best chain's step time divided by the token interval."""
+        """Return, by the manifest ID of each model in use, the deadline shares of a step and a prompt, added up."""
 
     def get_recovery_s(self) -> float:
         """Return for how much longer this process recovers from a pause."""

@@ -122,8 +122,8 @@ class CostModel:
         self.is_compute_bound = read_s > _COMPUTE_BOUND_PASS_S
         self.idle_step_s = self.block_count * (self.pass_s + self._decode_row_s)
         self.token_interval_s = max(self._deadlines.token_interval_s, TOKEN_INTERVAL_FACTOR * self.idle_step_s)
-        chat_prompt_s = self.compute_prompt_cost(CHAT_PROMPT_TOKEN_COUNT).idle_s
-        self.is_large = chat_prompt_s > MAX_TIMEOUT_SHARE * self._deadlines.first_token_s
+        self.chat_prompt = self.compute_prompt_cost(CHAT_PROMPT_TOKEN_COUNT)
+        self.is_large = self.chat_prompt.idle_s > MAX_TIMEOUT_SHARE * self._deadlines.first_token_s
 
 
 def _clamp_factor(factor: float) -> float:

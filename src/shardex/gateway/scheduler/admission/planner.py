@@ -95,7 +95,7 @@ class Planner:
         self.suspension_counts = Counter[str]()  # The requests that wait for a member's memory, by manifest ID.
         self.mean_latency_s = 0.0  # Of recent decode steps.
         self.pressure = 0.0
-        # By manifest ID, the step time of the fastest route in use, divided by the token interval.
+        # By manifest ID, how much of their deadlines a step and a chat prompt take together, on the best route in use.
         self.step_shares: dict[str, float] = {}
         self._costs: dict[str, CostModel] = {}  # By manifest ID.
         self._updated_at_s, self._refused_at_s = 0.0, -math.inf  # The second is that of a refusal by the limit.
@@ -318,12 +318,13 @@ class Planner:
             if now_s > route.used_at_s + _ROUTE_MEMORY_S:
                 del self.routes[key]
             elif route.prompts or route.streams:
-                manifest_id, share = key[0], route.compute_frame_s() / route.costs.token_interval_s
+                manifest_id, frame_s = key[0], route.compute_frame_s()
+                share = frame_s / route.costs.token_interval_s + route.predict_chat_prompt_share()
                 step_shares[manifest_id] = min(share, step_shares.get(manifest_id, share))
                 load = sum([job.load for job in (*route.prompts, *route.streams)])
                 is_healthy = all(member.is_healthy(now_s) for member in route.members)
                 samples.append(_Sample(route.pressure, load, is_healthy, route.is_remote))
-                cycle_s += 0.0 if route.costs.is_compute_bound else route.compute_frame_s()
+                cycle_s += 0.0 if route.costs.is_compute_bound else frame_s
                 latency_sum_s += len(route.streams) * (route.network_s + route.latency_s)
                 stream_count += len(route.streams)
         self.step_shares = step_shares

@@ -163,6 +163,12 @@ class RouteLoad:
         delay_s = max(self._prompt_fit.delay_s, self._overdue_s, self._shared_fit.delay_s * is_unused)
         return max(self.network_s, self.pacing_interval_s) + delay_s + self._prompt_fit.stretch * compute_s
 
+    def predict_chat_prompt_share(self) -> float:
+        """Return the share of its timeout that a typical prompt would take. A busy core delays it more than a step."""
+        return self.predict_prompt_s(self.costs.chat_prompt.idle_s) / self.costs.compute_timeout_s(
+            self.costs.chat_prompt
+        )
+
     def predict_first_token_s(self, job: Reservation) -> float:
         """`job` is not on the route yet, as in the next method."""
         return job.waited_s + self.predict_prompt_s(self._compute_prompt_s(job)) + self._compute_contention_s(job)

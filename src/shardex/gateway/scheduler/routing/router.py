@@ -3,6 +3,7 @@
 - A model's holders are arranged into chains, whose links are opened ahead of requests.
 - Jobs fill one chain before the next, so that they share frames. The chain that is filled first rotates.
 - A job leaves its chain only at a block whose member cannot take it, and a failover keeps its healthy members.
+- Jobs that had to use a standby keep new ones with them for a while, although its block's holder has recovered.
 - Where computation outweighs a hop, a faster member gains more than a larger batch, so each is drawn by its speed.
 """
 
@@ -26,6 +27,9 @@ MAINTENANCE_INTERVAL_S = 0.25
 # A chain wakes up as often for its last few jobs as for many, so its turn lasts this many times their mean age.
 TURN_AGE_FACTOR = 50
 MAX_ROTATION_DURATION_S = 480.0  # In this time, each of a model's chains has a turn.
+
+# A return to the holder adds a route, whose frames cost the same however few streams it has.
+MIN_STANDBY_DURATION_S = 20.0
 
 _MemberFilter = Callable[[MemberState], bool]
 _Chain = list[MemberState | None]  # By block index; None if the block has no healthy holder.
@@ -57,6 +61,8 @@ class _ModelChains:
         self.chains: list[_Chain] = []
         self.first_index = 0  # Of the chain that is filled first.
         self.turn_started_at_s = 0.0
+        self.detour: list[MemberState] = []  # The latest route that no chain could provide.
+        self.detour_started_at_s = 0.0
 
 
 class Router:
@@ -123,13 +129,21 @@ class Router:
         if previous_members:  # The replacements of the most similar chain have their links open.
             chains.sort(key=lambda chain: -sum(map(operator.is_, chain, previous_members)))
             return self._compose_route(job, chains, previous_members)
+        model = self._models[job.manifest_id]
+        if not (is_retry or job.is_compute_bound) and self._can_keep_detour(job, model):
+            return model.detour
         candidates = []
         for members in self._list_candidates(job, chains):
             utilization, fill = job.rate_route(members)
             if utilization < 1 and (fill < 1 or job.is_compute_bound):
                 return members
             candidates.append((max(1.0, utilization), utilization >= 1, fill, members))
-        return min(candidates, key=lambda each: each[:3])[3] if candidates else self._compose_route(job, chains, ())
+        if candidates:
+            return min(candidates, key=lambda each: each[:3])[3]
+        members = self._compose_route(job, chains, ())
+        if members != model.detour:
+            model.detour, model.detour_started_at_s = members, self._now_s
+        return members
 
     def create_route(self, manifest_id: str, members: list[MemberState], is_relayed: bool, is_timed: bool) -> Route:
         """Request the missing links. `is_relayed` relays every edge; `is_timed` those of members without a speed."""
@@ -146,6 +160,17 @@ class Router:
             if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
         return Route(members, relayed_edges, linked_by_s)
+
+    def _can_keep_detour(self, job: RoutedJob, model: _ModelChains) -> bool:
+        """Return whether the job should join the streams of a recent route through standbys."""
+        if not model.detour or self._now_s >= model.detour_started_at_s + MIN_STANDBY_DURATION_S:
+            return False
+        for index, (member, size) in enumerate(zip(model.detour, job.sizes, strict=True)):
+            is_usable = (job.manifest_id, index) in member.usable_blocks and self._has_room(member, size)
+            if not (is_usable and member.load.job_count):
+                return False
+        utilization, fill = job.rate_route(model.detour)
+        return utilization < 1 and (fill < 1 or len(model.chains) == 1)
 
     def _list_candidates(self, job: RoutedJob, chains: list[_Chain]) -> Iterator[list[MemberState]]:
         if job.is_compute_bound:
