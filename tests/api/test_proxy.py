@@ -2,7 +2,9 @@
 
 # ruff: noqa: F811
 import asyncio
+import contextlib
 import json
+import re
 import socket
 
 import aiohttp
@@ -12,10 +14,19 @@ import psutil
 import pytest
 
 from shardex.cluster.description import ClusterDescription
+from shardex.errors import InsufficientCreditError
 from shardex.proxy.events import EventJoiner
 from shardex.proxy.server import serve_proxy
 from shardex.proxy.upstream import may_use_url
-from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, find_free_port, register_gateway, start_gateway
+from tests.api.harness import (
+    API_KEYS,
+    BLOCK,
+    MODEL_NAME,
+    find_free_port,
+    register_gateway,
+    start_gateway,
+    wait_for_link,
+)
 from tests.api.test_agent_apis import MESSAGE, RESPONSE
 from tests.api.test_holds import COMPLETION, gateways, session  # noqa: F401
 from tests.support import wait_until
@@ -120,6 +131,41 @@ async def test_stream_that_cannot_be_resumed_fails_in_the_sdk(gateway, proxy_url
         with pytest.raises((openai.APIError, anthropic.APIError), match="no longer held"):
             _ = [event async for event in stream]
     assert len(gateway.engine.requests) == 1
+
+
+@pytest.mark.parametrize("last_step", [502, InsufficientCreditError("no credit")])
+async def test_slow_answer_keeps_its_connection_in_use_and_is_not_repeated(
+    monkeypatch, gateway, proxy_url, session, last_step
+):
+    monkeypatch.setattr("shardex.gateway.frontend.slow_answers.STATUS_DELAY_S", 0.01)
+    monkeypatch.setattr("shardex.gateway.frontend.slow_answers.KEEPALIVE_INTERVAL_S", 0.01)
+    gateway.engine.scripts, body = [[501, BLOCK, last_step]], b""
+    async with session.post(proxy_url + PATH, json=BODY | {"stream": False}) as response:
+        assert await response.content.readexactly(20) == b" " * 20
+        gateway.engine.unblocked.set()
+        with contextlib.nullcontext() if last_step == 502 else pytest.raises(aiohttp.ClientPayloadError):
+            async for part in response.content.iter_any():
+                body += part
+    assert len(gateway.engine.requests) == 1
+    assert last_step != 502 or json.loads(body)["choices"][0]["token_ids"] == [501, 502]
+
+
+async def test_stream_outlives_a_gateway_that_ends_its_drain(monkeypatch, registry, packed_model, gateways, session):
+    monkeypatch.setattr("shardex.gateway.frontend.server.DRAIN_TIMEOUT_S", 0)
+    scheduler, stopping = gateways[0], start_gateway(registry, packed_model)
+    await wait_for_link(frontend := await stopping.__aenter__(), scheduler)
+    await register_gateway(frontend)
+    scheduler.engine.scripts, frontend.engine.has_chain = [[501, BLOCK, 502]], False
+    async with (
+        serve_proxy(ClusterDescription([frontend.url, scheduler.url]), API_KEYS["alice"], 0) as url,
+        session.post(url + PATH, json=BODY) as response,
+    ):
+        content = await response.content.readany()
+        await stopping.__aexit__(None, None, None)
+        scheduler.engine.unblocked.set()
+        content += await response.read()
+    assert re.findall(rb'"token_ids":\[(\d+)', content) == [b"501", b"502"] and content.endswith(b"[DONE]\n\n")
+    assert scheduler.api._scheduler._holds.attached_count == len(scheduler.engine.requests) == 1
 
 
 async def test_client_that_resumes_by_itself_gets_the_event_ids(gateway, proxy_url, session):

@@ -20,6 +20,7 @@ from shardex.gateway.frontend.errors import ForeignOriginError, create_error_res
 from shardex.gateway.frontend.event_ids import HOLD_HEADER, LAST_EVENT_ID_HEADER
 from shardex.gateway.frontend.parameters import MAX_BODY_SIZE_BYTES
 from shardex.gateway.frontend.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY
+from shardex.gateway.frontend.slow_answers import send_when_answered
 from shardex.proxy.upstream import Response, ResumingClient, is_loopback_host
 from shardex.tasks import run_periodically, start_task
 
@@ -30,6 +31,10 @@ SHUTDOWN_TIMEOUT_S = 1.0
 _REQUEST_HEADERS = ("Content-Type", "Content-Encoding", HOLD_HEADER, LAST_EVENT_ID_HEADER)
 # They describe one connection, or an encoding that the client has removed.
 _OMITTED_RESPONSE_HEADERS = {"connection", "keep-alive", "transfer-encoding", "content-length", "content-encoding"}
+
+
+class _Options(msgspec.Struct):
+    stream: bool | None = None
 
 
 def require_local_origin(request: web.Request) -> None:
@@ -50,40 +55,50 @@ class Proxy:
 
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
         request[REQUEST_ID_KEY] = ""
-        stream: web.StreamResponse | None = None
         try:
             require_local_origin(request)
             headers, body = self._create_headers(request), await _read_body(request)
             parts = self._client.send_request(request.method, request.rel_url.raw_path_qs, headers, body)
             async with contextlib.aclosing(parts):
-                async for part in parts:
-                    if isinstance(part, bytes):
-                        assert stream is not None
-                        await stream.write(part)
-                    elif stream is not None:
-                        raise UnavailableError(f"the stream could not be resumed: {_describe_refusal(part)}")
-                    elif part.body is not None:
-                        return web.Response(status=part.status, headers=_copy_headers(part), body=part.body)
-                    else:
-                        request[REQUEST_ID_KEY] = part.headers.get(REQUEST_ID_HEADER, "")
-                        stream = web.StreamResponse(headers=_copy_headers(part))
-                        await stream.prepare(request)
-        except ConnectionError:
-            pass  # The client has disconnected.
+                answer = _forward_response(request, parts)
+                return await (answer if _is_streamed(body) else send_when_answered(request, answer))
         except ShardexError as error:
-            if stream is None:
-                return create_error_response(error, request)
-            if HOLD_HEADER in request.headers and request.transport:  # The client resumes a broken connection itself.
-                request.transport.abort()
-            else:
-                await stream.write(encode_error_event(error, request))
-        return web.Response(status=400) if stream is None else stream
+            return create_error_response(error, request)
 
     def _create_headers(self, request: web.Request) -> dict[str, str]:
         api_key = get_api_key(request)
         api_key = self._api_key if not api_key or api_key == PLACEHOLDER_KEY else api_key
         headers = {name: request.headers[name] for name in _REQUEST_HEADERS if name in request.headers}
         return headers | {"Authorization": f"Bearer {api_key}"}
+
+
+async def _forward_response(request: web.Request, parts: AsyncIterator[Response | bytes]) -> web.StreamResponse:
+    response = await anext(parts)
+    assert isinstance(response, Response)
+    if response.body is not None:
+        return web.Response(status=response.status, headers=_copy_headers(response), body=response.body)
+    request[REQUEST_ID_KEY] = response.headers.get(REQUEST_ID_HEADER, "")
+    stream = web.StreamResponse(headers=_copy_headers(response))
+    with contextlib.suppress(ConnectionError):  # The client has disconnected.
+        await stream.prepare(request)
+        try:
+            async for part in parts:
+                if isinstance(part, Response):
+                    raise UnavailableError(f"the stream could not be resumed: {part.decode_error()}")
+                await stream.write(part)
+        except ShardexError as error:
+            if HOLD_HEADER in request.headers and request.transport:  # The client resumes a broken connection itself.
+                request.transport.abort()
+            else:
+                await stream.write(encode_error_event(error, request))
+    return stream
+
+
+def _is_streamed(body: bytes) -> bool:
+    try:
+        return bool(msgspec.json.decode(body, type=_Options).stream)
+    except (msgspec.DecodeError, RecursionError):  # The gateway reports it.
+        return False
 
 
 async def _read_body(request: web.Request) -> bytes:
@@ -95,13 +110,6 @@ async def _read_body(request: web.Request) -> bytes:
 
 def _copy_headers(response: Response) -> CIMultiDict[str]:
     return CIMultiDict(each for each in response.headers.items() if each[0].lower() not in _OMITTED_RESPONSE_HEADERS)
-
-
-def _describe_refusal(response: Response) -> str:
-    try:
-        return str(msgspec.json.decode(response.body or b"")["error"]["message"])
-    except (msgspec.DecodeError, KeyError, TypeError):
-        return f"HTTP {response.status}"
 
 
 @contextlib.asynccontextmanager

@@ -34,6 +34,12 @@ class Response(NamedTuple):
     headers: Mapping[str, str]
     body: bytes | None  # None if it is a stream, whose events follow.
 
+    def decode_error(self) -> ShardexError:
+        try:
+            return ApiError(self.status, msgspec.json.decode(self.body or b""))
+        except (msgspec.DecodeError, KeyError, TypeError):
+            return UnavailableError(f"the gateway has answered with HTTP {self.status}")
+
 
 class _Gateways(msgspec.Struct):
     api_urls: list[str]
@@ -89,7 +95,7 @@ class ResumingClient(ApiClient):
             async for part in parts:
                 if isinstance(part, Response):
                     if part.body is not None:
-                        raise _decode_error(part.status, part.body)
+                        raise part.decode_error()
                     continue
                 for line in part.split(b"\n"):
                     if line.startswith(b"data: {"):
@@ -196,10 +202,10 @@ class _Exchange:
                 raise DisconnectedError(f"{gateway.url} has answered with HTTP {response.status}")
             if response.status != HTTPStatus.OK or response.content_type != EVENT_STREAM_TYPE:
                 with client.translate_errors(gateway.url):
-                    body = await response.read()
+                    whole_response = await _read_response(response)
                 if response.status != HTTPStatus.MISDIRECTED_REQUEST or REDIRECT_HEADER not in hold_headers:
-                    self._response = Response(response.status, response.headers, body)
-                return response.status
+                    self._response = whole_response
+                return whole_response.status
             self._response = None
             if not self._is_streaming:
                 self.parts.put_nowait(Response(response.status, response.headers, None))
@@ -216,8 +222,15 @@ class _Exchange:
                     return response.status
 
 
-def _decode_error(status: int, body: bytes) -> ShardexError:
+async def _read_response(response: aiohttp.ClientResponse) -> Response:
+    """A slow answer that fails after its status 200 ends with a whole error, in a body that is cut off."""
+    body = bytearray()
     try:
-        return ApiError(status, msgspec.json.decode(body))
-    except (msgspec.DecodeError, KeyError, TypeError):
-        return UnavailableError(f"the gateway has answered with HTTP {status}")
+        async for part in response.content.iter_any():
+            body += part
+    except aiohttp.ClientPayloadError:
+        failure = Response(HTTPStatus.INTERNAL_SERVER_ERROR, response.headers, bytes(body))
+        if isinstance(failure.decode_error(), ApiError):
+            return failure
+        raise
+    return Response(response.status, response.headers, bytes(body))

@@ -13,6 +13,7 @@ from aiohttp import web
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
+from shardex.gateway.frontend.event_ids import HOLD_HEADER
 
 IDLE_TIME_S = 0.3  # A client that is using its pooled connections sends a request within this time.
 ABORT_TIMEOUT_S = 1.0  # For an aborted request to send its error.
@@ -56,9 +57,20 @@ class RequestDrain:
             elif not self._count_streams() and (not server.connections or now_s - active_at_s > IDLE_TIME_S):
                 break
         self._error = UnavailableError("the gateway is stopping")
+        await self._disconnect_held_requests()
         abort_requests(self._error)
         if self._requests:
             for request in self._requests.values():
                 if not request.content.is_eof():
                     request.content.set_exception(self._error)
             await asyncio.wait(self._requests, timeout=ABORT_TIMEOUT_S)
+
+    async def _disconnect_held_requests(self) -> None:
+        """An error would end their streams. After a broken connection, their clients resume at another gateway."""
+        requests = {task: request for task, request in self._requests.items() if HOLD_HEADER in request.headers}
+        for request in requests.values():
+            if request.transport:
+                request.transport.abort()
+        if requests:
+            await asyncio.wait(requests, timeout=ABORT_TIMEOUT_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)  # Their generations are cancelled in later iterations.
