@@ -16,7 +16,7 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.frontend import access, large_bodies, ledger_routes
-from shardex.gateway.scheduler.admission.limit import BURST_LEVEL
+from shardex.gateway.load_limit import BURST_LEVEL
 from shardex.gateway.scheduler.serving.fair_share import FairShare
 from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings

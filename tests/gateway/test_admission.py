@@ -7,9 +7,9 @@ import time
 import pytest
 
 from shardex.chain.hop_times import HopTimes
+from shardex.gateway.load_limit import BURST_LEVEL, LoadLimit
 from shardex.gateway.scheduler.admission.costs import CostModel
 from shardex.gateway.scheduler.admission.frame_queue import FrameQueue
-from shardex.gateway.scheduler.admission.limit import BURST_LEVEL, LoadLimit
 from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT, MAX_LASTING_LOOP_DELAY_S
 from shardex.gateway.scheduler.routing.member_state import MemberLoad
 from tests.gateway.scheduler_simulation import DEADLINES, Simulation

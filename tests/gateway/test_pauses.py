@@ -8,10 +8,10 @@ from unittest import mock
 import pytest
 
 from shardex.errors import OverloadedError
+from shardex.gateway.load_limit import BURST_LEVEL
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import INTERVAL_S, AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
-from shardex.gateway.scheduler.admission.limit import BURST_LEVEL
 from shardex.gateway.scheduler.admission.pauses import MAX_RECOVERY_S
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.job import Sampling

@@ -13,6 +13,7 @@ from shardex.node.runtime import Node
 
 SAMPLE_INTERVAL_S = 0.1
 WINDOW_DURATION_S = 3.0
+COMPUTE_LAG_SAMPLE_COUNT = 3
 
 
 class LoopMeter:
@@ -22,12 +23,17 @@ class LoopMeter:
         self.cpu_share = 0.0
         self.lag_s = 0.0  # How late a timer fires. It is the median, so a single stall does not raise it.
 
-    async def run(self) -> NoReturn:
+    async def run(self, record_lag: Callable[[float, float], None] = lambda *_: None) -> NoReturn:
+        """`record_lag` receives the part of the latest lags that was this thread's CPU time, and the time step."""
+        compute_lags_s = collections.deque([0.0] * COMPUTE_LAG_SAMPLE_COUNT, COMPUTE_LAG_SAMPLE_COUNT)
         samples = collections.deque([(get_monotonic_s(), time.thread_time(), 0.0)])
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             now_s, cpu_s = get_monotonic_s(), time.thread_time()
-            samples.append((now_s, cpu_s, max(0.0, now_s - samples[-1][0] - SAMPLE_INTERVAL_S)))
+            elapsed_s = max(SAMPLE_INTERVAL_S, now_s - samples[-1][0])
+            compute_lags_s.append((elapsed_s - SAMPLE_INTERVAL_S) * (cpu_s - samples[-1][1]) / elapsed_s)
+            record_lag(statistics.median(compute_lags_s), elapsed_s)
+            samples.append((now_s, cpu_s, elapsed_s - SAMPLE_INTERVAL_S))
             while len(samples) > 3 and samples[1][0] < now_s - WINDOW_DURATION_S:
                 samples.popleft()
             self.cpu_share = (cpu_s - samples[0][1]) / (now_s - samples[0][0])

@@ -28,11 +28,13 @@ from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListe
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.draining import RequestDrain
 from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
+from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER
 from shardex.gateway.frontend.holds import HoldFinder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
+from shardex.gateway.frontend.overload import FrontendLimit
 from shardex.gateway.frontend.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, create_json_response
 from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.frontend.status_route import StatusRoute
@@ -94,6 +96,7 @@ class Api:
         self._scheduler = scheduler
         self._metrics = metrics = ApiMetrics()
         self._limiter = AccountLimiter(node.config.api_max_open_requests_per_account)
+        self._load_limit = load_limit = FrontendLimit()
         self.key_age = KeyMirrorAge(node.registry)
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
@@ -113,6 +116,7 @@ class Api:
         node.metrics.add(
             "api_remote_streams_total", "Streams opened at other gateways.", lambda: links.remote_stream_count
         )
+        node.metrics.add("refusals_frontend_total", "Refused for this CPU.", lambda: load_limit.refusal_count)
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
         node.metrics.add("loop_lag_seconds", "The median lateness of a timer.", lambda: self.loop_meter.lag_s)
@@ -121,10 +125,10 @@ class Api:
     def create_application(self) -> web.Application:
         ledger = self._ledger
         keyed_routes: list[tuple[str, str, _KeyedHandler]] = [
-            ("POST", "/v1/completions", self._completions.create_completion),
-            ("POST", "/v1/chat/completions", self._completions.create_chat_completion),
-            ("POST", RESPONSES_PATH, self._completions.create_response),
-            ("POST", MESSAGES_PATH, self._completions.create_message),
+            ("POST", "/v1/completions", self._limit_load(self._completions.create_completion)),
+            ("POST", "/v1/chat/completions", self._limit_load(self._completions.create_chat_completion)),
+            ("POST", RESPONSES_PATH, self._limit_load(self._completions.create_response)),
+            ("POST", MESSAGES_PATH, self._limit_load(self._completions.create_message)),
             ("POST", MESSAGES_PATH + "/count_tokens", self._completions.count_message_tokens),
             ("POST", "/v1/holds/{key}/release", self._holds.release_hold),
             ("GET", "/v1/gateways", self._list_gateways),
@@ -176,7 +180,7 @@ class Api:
             run_periodically(self.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S),
             run_periodically(self.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S),
             self.health.run(),
-            self.loop_meter.run(),
+            self.loop_meter.run(self._load_limit.record_lag),
         )
 
     async def refresh(self) -> None:
@@ -232,6 +236,15 @@ class Api:
             return await send_large_response(request, response, body)
         finally:
             self._limiter.release(open_request)
+
+    def _limit_load(self, handler: _KeyedHandler) -> _KeyedHandler:
+        async def handle_request(request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
+            """A held stream is running already, and the requests that queued during a pause are no lasting load."""
+            is_exempt = LAST_EVENT_ID_HEADER in request.headers or self._scheduler.get_recovery_s() > 0
+            with self._load_limit.hold_request(caller.account_id, is_exempt):
+                return await handler(request, caller)
+
+        return handle_request
 
     def _pace_requests(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:

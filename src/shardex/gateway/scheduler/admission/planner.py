@@ -29,9 +29,9 @@ from typing import NamedTuple
 from shardex.chain.hop_times import HopTimes
 from shardex.chain.layout import ChainLayout
 from shardex.errors import OverloadedError
+from shardex.gateway.load_limit import LoadLimit
 from shardex.gateway.scheduler.admission.costs import MAX_TIMEOUT_SHARE, CostModel, Deadlines
 from shardex.gateway.scheduler.admission.latency_fit import LatencyFit
-from shardex.gateway.scheduler.admission.limit import LoadLimit
 from shardex.gateway.scheduler.admission.route_load import (
     MAX_FIRST_PROMPT_SHARE,
     STEP_SLACK_SHARE,

@@ -1,7 +1,7 @@
-"""A scheduler's limit on admitted work, for what its chains share: cores, and its own event loop. No I/O and no clock.
+"""A limit on admitted work, for what requests share: a scheduler's cores, or an event loop. No I/O and no clock.
 
 **Load** is in cores: the CPU time that a request needs per second to meet its deadlines. A new request's **level** is
-the scheduler's load, plus a part of its account's and of its model's. So the busiest of those reach the limit first.
+the whole load, plus a part of its account's and of its model's. So the busiest of those reach the limit first.
 **Pressure** is a measured delay divided by its target. The limit falls while it is above 1, and otherwise rises.
 Below BURST_PRESSURE it starts its fall above the admitted level, so a brief delay refuses nothing.
 A delay that no rise in requests explains is a **stall**, which refusals would not shorten, until it has lasted.

@@ -1,0 +1,45 @@
+"""Refuses requests, before their bodies are read, while this gateway's own computation saturates its event loop.
+
+A scheduler's refusal costs two gateways nearly half as much as serving a short request, and a front end that goes on
+accepting then delays every stream. Only CPU time counts here. A gateway that waits for a core therefore keeps its
+clients, who have no other, while its scheduler's limit sends requests elsewhere.
+"""
+
+import contextlib
+import math
+from collections.abc import Iterator
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError
+from shardex.gateway.load_limit import LoadLimit
+
+MAX_COMPUTE_LAG_S = 0.04  # Just below the delay at which the scheduler refuses.
+REQUEST_LOAD = 0.002
+OVERLOAD_MEMORY_S = 2.0
+_ALL_MODELS = ""
+
+
+class FrontendLimit:
+    def __init__(self) -> None:
+        self.refusal_count = 0
+        self._limit = LoadLimit()
+        self._saturated_at_s = self._refused_at_s = -math.inf
+
+    def record_lag(self, compute_lag_s: float, elapsed_s: float) -> None:
+        now_s, pressure = get_monotonic_s(), compute_lag_s / MAX_COMPUTE_LAG_S
+        if pressure > 1:
+            self._saturated_at_s = now_s
+        self._limit.update_limit(pressure, elapsed_s, now_s < self._refused_at_s + OVERLOAD_MEMORY_S)
+
+    @contextlib.contextmanager
+    def hold_request(self, account_id: str, is_exempt: bool) -> Iterator[None]:
+        """Raise OverloadedError at the limit. The busiest account reaches it first."""
+        has_room, now_s = self._limit.has_room(_ALL_MODELS, account_id) or is_exempt, get_monotonic_s()
+        if not has_room and now_s < self._saturated_at_s + OVERLOAD_MEMORY_S:
+            self.refusal_count, self._refused_at_s = self.refusal_count + 1, now_s
+            raise OverloadedError("the gateway's CPU is saturated")
+        self._limit.change_load(_ALL_MODELS, account_id, 0.0, REQUEST_LOAD)
+        try:
+            yield
+        finally:
+            self._limit.change_load(_ALL_MODELS, account_id, REQUEST_LOAD, 0.0)
