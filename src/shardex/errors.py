@@ -55,7 +55,11 @@ class ConvictedOutputError(UnavailableError):
     """A member was convicted after the request's last record. The output stays unsent, and its charge is reversed."""
 
 
-class LeaseExpiredError(UnavailableError):
+class OutageError(UnavailableError):
+    """The store or the coordinators are lost, or cut off from this node. A stream pauses until they return."""
+
+
+class LeaseExpiredError(OutageError):
     """The node has no trust lease, so it cannot know whether a manifest is revoked."""
 
 

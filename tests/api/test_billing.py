@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import socket
 import ssl
@@ -319,8 +320,13 @@ async def read_net_credits(exchange, registry):
     return 10**9 - balance.balance, (await reader.get_balance(MEMBER_ID)).pending_credit
 
 
-@pytest.mark.parametrize("fault", ["timeout", "disconnect", "stop"])
-@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}, {"stream": True}])
+@pytest.mark.parametrize(
+    ("fields", "fault"),
+    [
+        *itertools.product([{}, {"stream": True, "verification": "full"}], ["timeout", "disconnect", "stop"]),
+        *itertools.product([{"stream": True}], ["disconnect", "stop"]),
+    ],
+)
 async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(exchange, registry, fields, fault):
     engine, is_sent = exchange.engine, fields == {"stream": True}
     async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, **fields)):
@@ -335,20 +341,55 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
             response = await exchange.read_response()
             assert b'"code":"unavailable"' in response
             if fault == "timeout":  # A stop takes longer, so a stream's status line may precede its error.
-                assert response.startswith(b"HTTP/1.0 200" if is_sent else b"HTTP/1.0 503")
+                assert response.startswith(b"HTTP/1.0 503")
     assert await read_net_credits(exchange, registry) == (5 * is_sent, 5 * is_sent)
     assert [record.added_credit > 0 for record in exchange.final_records] == [True]
     assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="store-outage-fails-finished-streams: a stream's end awaits its record"
-)
-async def test_stream_that_delivered_every_token_survives_a_long_store_outage(exchange, registry):
+async def time_out_ledger(engine):
+    with mock.patch.object(engine.writer, "get_failure_duration_s", return_value=LEDGER_TIMEOUT_S):
+        await engine._fail_stalled_requests()
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+async def test_stream_that_delivered_every_token_survives_a_long_store_outage(
+    monkeypatch, exchange, registry, has_returned
+):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.OUTAGE_TIMEOUT_S", 60 if has_returned else 0.2)
     async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, stream=True)):
-        with mock.patch.object(exchange.engine.writer, "get_failure_duration_s", return_value=LEDGER_TIMEOUT_S):
-            await exchange.engine._fail_stalled_requests()
-    assert b'"error"' not in await exchange.read_response()
+        await time_out_ledger(exchange.engine)
+        response = None if has_returned else await exchange.read_response()
+    response = response or await exchange.read_response()
+    assert b'"error"' not in response and response.endswith(b"[DONE]\n\n")
+    assert (b'"credit":5' if has_returned else b'"jobs":null') in response
+    assert await read_net_credits(exchange, registry) == (5, 5)
+
+
+@pytest.mark.parametrize("loses_scheduler_lease", [False, True])
+async def test_stream_pauses_without_a_lease_and_continues(exchange, registry, loses_scheduler_lease):
+    attempt, error = await exchange.start_stream(max_tokens=5), LeaseExpiredError("no lease")
+    with mock.patch.object(exchange.frontend.node.trust, "require", side_effect=error):
+        if loses_scheduler_lease:
+            attempt.end(error)
+        else:
+            exchange.link.streams[next(iter(exchange.link.streams))].add_tokens([TOKEN_ID + 1], attempt.edge_digests)
+        assert await exchange.wait_for_paid_count() == 1
+        await asyncio.sleep(1)
+        assert len(exchange.attempts) == 1
+    (await exchange.wait_for_attempt(1)).emit_tokens(4)
+    response = await exchange.read_response()
+    assert b'"error"' not in response and b"[%d]" % (TOKEN_ID + 1) not in response
+    assert response.count(b'"token_ids":[%d]' % TOKEN_ID) == 5
+    assert await read_net_credits(exchange, registry) == (5, 5)
+
+
+async def test_stream_fails_once_its_gateway_has_had_no_lease_for_too_long(monkeypatch, exchange):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.OUTAGE_TIMEOUT_S", 0.2)
+    attempt, error = await exchange.start_stream(), LeaseExpiredError("no lease")
+    with mock.patch.object(exchange.frontend.node.trust, "require", side_effect=error):
+        attempt.end(error)
+        assert b"no lease" in await exchange.read_response()
 
 
 async def test_answer_whose_member_is_convicted_before_its_front_end_is_ready_is_computed_again(exchange, registry):

@@ -36,13 +36,15 @@ async def test_full_store_answers_503_and_recovers(start_cluster):
             database.execute(REFUSE_WRITES)  # Integer overflow is an OperationalError, as a full disk is.
             async with asyncio.timeout(60):
                 # By then a heartbeat is the batch in doubt.
-                buffered, streamed = await asyncio.gather(send_request(3), send_request(3, stream=True))
+                streamed = asyncio.create_task(send_request(3, stream=True))
+                buffered = await send_request(3)
             assert buffered[0] == 503
             assert "no ledger write" in buffered[1]
-            assert "no ledger write" in streamed[1]
             assert "store_unavailable" in str((await get_json("/v1/status"))["health"])
             assert (await send_request())[0] == 503
+            assert not streamed.done()
             database.execute("DROP TRIGGER full")
+        assert '"credit":9' in (await streamed)[1] and '"error"' not in (await streamed)[1]
         await wait_until(is_serving)
         assert (await get_json("/v1/balance"))["spent_credit"] == 3 * request_credit > 0
         session.headers["Authorization"] = f"Bearer {description.admin_key}"

@@ -336,3 +336,17 @@ async def test_burst_of_calls_is_queued_instead_of_sent_at_once(etcd_store, monk
     monkeypatch.setattr(EtcdStore, "_call_node", count_running_calls)
     await asyncio.gather(*(etcd_store.read() for _ in range(200)))
     assert max(max_counts.values()) == MAX_CONCURRENT_READ_COUNT
+
+
+async def test_call_succeeds_if_each_of_its_round_trips_is_within_the_timeout(shared_etcd_cluster, etcd_store):
+    store, call_node = shared_etcd_cluster.open_store(timeout_s=2), EtcdStore._call_node
+
+    async def call_slowly(index, request, timeout_s):
+        await asyncio.sleep(1.2 + 0.1 * index)
+        await etcd_store.transact({}, {"other": b""})  # No two nodes answer at one revision.
+        return await call_node(store, index, request, timeout_s)
+
+    store._call_node = call_slowly
+    revision = await store.transact({}, {"key": b"value"})
+    assert (await store.read(Selector("key"))).entries == {"key": (b"value", revision)}
+    await store.close()

@@ -54,6 +54,7 @@ from shardex.gateway.frontend.streaming import EventStream
 from shardex.gateway.frontend.token_stream import StreamInterruptedError
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.streams.local import LocalScheduler
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.selection import SelectorOptions
 from shardex.model.text.grammar import Constraint
@@ -348,7 +349,7 @@ class CompletionRoutes:
         sizes = [(len(ids), max_tokens if choice.is_fully_verified else 1) for ids, max_tokens in prompts]
         try:
             try:
-                record = await link.generate(
+                record: RequestRecord | None = await link.generate(
                     choice, sink, sizes, functools.partial(response.set_request_id, index, choice)
                 )
             except StreamInterruptedError as interruption:

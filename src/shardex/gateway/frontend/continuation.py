@@ -4,6 +4,8 @@
   and pays only for later positions. So it need not wait for the close of the earlier part, which pays for the rest.
 - The tokens that were withheld as part of a tool call are discarded, and computed again.
 - The response keeps its first request ID, which finds every part. It ends once the records of all parts are durable.
+- While this gateway has no lease, the stream pauses, for up to OUTAGE_TIMEOUT_S. A stream that has sent every token
+  waits as long for its records, and then ends without its jobs instead of failing.
 """
 
 import asyncio
@@ -13,7 +15,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import OutageError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
@@ -22,6 +24,7 @@ from shardex.gateway.request import Continuation
 from shardex.ledger.records import RequestRecord
 
 CONTINUATION_TIMEOUT_S = 30.0  # Since the last token. A takeover takes seconds, and then all its streams recompute.
+OUTAGE_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.5
 
 Result = RequestRecord | ShardexError
@@ -43,8 +46,8 @@ class ContinuedChoice:
         self._require_running = require_running
         self._records: list[asyncio.Future[RequestRecord | None]] = []  # Of the earlier parts.
 
-    async def generate(self, interruption: StreamInterruptedError) -> RequestRecord:
-        """Return one record with the jobs of all parts."""
+    async def generate(self, interruption: StreamInterruptedError) -> RequestRecord | None:
+        """Return one record with the jobs of all parts, or None if one of theirs is not durable."""
         result: Result = interruption
         self._sink.stop_pausing()
         while isinstance(result, StreamInterruptedError):
@@ -76,12 +79,21 @@ class ContinuedChoice:
 
     async def _run_next_part(self, error: UnavailableError) -> Result:
         deadline_s = get_monotonic_s() + CONTINUATION_TIMEOUT_S
-        while get_monotonic_s() < deadline_s:
+        outage_deadline_s = get_monotonic_s() + OUTAGE_TIMEOUT_S
+        while True:
             try:
-                return await self._dispatch(self._try_scheduler)
-            except UnavailableError as refusal:
                 self._require_running()
-                error = refusal
+            except OutageError:
+                if get_monotonic_s() >= outage_deadline_s:
+                    raise
+                deadline_s = get_monotonic_s() + CONTINUATION_TIMEOUT_S
+            else:
+                if get_monotonic_s() >= deadline_s:
+                    break
+                try:
+                    return await self._dispatch(self._try_scheduler)
+                except UnavailableError as refusal:
+                    error = refusal
             await asyncio.sleep(RETRY_DELAY_S * random.uniform(0.5, 1.5))
         raise UnavailableError(f"no scheduler has continued the stream within {CONTINUATION_TIMEOUT_S:g} s: {error}")
 
@@ -100,10 +112,12 @@ class ContinuedChoice:
         if not self._choice.continuation:
             self._choice.request_id = request_id
 
-    async def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord:
-        earlier_records = [await asyncio.shield(each) for each in self._records]
+    async def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord | None:
+        if self._records:
+            await asyncio.wait(self._records, timeout=OUTAGE_TIMEOUT_S)
+        earlier_records = [each.result() if each.done() else None for each in self._records]
         records = [*filter(None, earlier_records), *last_records]
         if None in earlier_records or not records:
-            raise UnavailableError("the tokens of the stream's lost scheduler could not be recorded")
+            return None
         jobs = [job for record in records for job in record.jobs]
         return replace(records[0], jobs=jobs, fee=sum(record.prior_fee + record.fee for record in records), prior_fee=0)

@@ -172,7 +172,7 @@ class OutputBuffer:
             return False
         return True
 
-    async def finish_output(self, record: RequestRecord) -> bytes:
+    async def finish_output(self, record: RequestRecord | None) -> bytes:
         """Return what is left to send, after `end_output`."""
         encoder, token_ids = self._encoder, self.token_ids
         events = [encoder.take_opening()]

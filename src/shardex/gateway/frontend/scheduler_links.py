@@ -18,7 +18,7 @@ from collections.abc import Callable
 from typing import NoReturn, cast
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import UnavailableError
+from shardex.errors import OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
@@ -117,7 +117,8 @@ class SchedulerLink:
         try:
             return await stream.run(sizes)
         except BaseException as error:
-            record = self._watch_record(stream)
+            is_outage = isinstance(error, StreamInterruptedError) and isinstance(error.cause, OutageError)
+            record = self._watch_record(stream, is_outage)
             if isinstance(error, StreamInterruptedError):
                 error.record = record
             raise
@@ -133,12 +134,12 @@ class SchedulerLink:
         self.send(messages.FindHolds(stream_id, hold_id, request_digest))
         return lookup
 
-    def _watch_record(self, stream: TokenStream) -> asyncio.Future[RequestRecord | None] | None:
+    def _watch_record(self, stream: TokenStream, is_outage: bool) -> asyncio.Future[RequestRecord | None] | None:
         """Return the final record of a failed stream's sent tokens, if it has any. Close the stream if necessary."""
         if (checkpoint := stream.get_checkpoint()) is None:
             return None
         record: asyncio.Future[RequestRecord | None] = asyncio.get_running_loop().create_future()
-        if stream.record or self.is_local:  # This process writes a local one's record, if anybody can.
+        if stream.record or (self.is_local and not is_outage):  # This process writes a local record, if anybody can.
             record.set_result(stream.record)
             return record
 

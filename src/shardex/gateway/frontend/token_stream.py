@@ -5,7 +5,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ConvictedOutputError, NoRouteError, UnavailableError
+from shardex.errors import ConvictedOutputError, NoRouteError, OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.request import STALLED_COMMIT_DURATION_S, OversizedRequestError
@@ -20,7 +20,7 @@ FLUSH_TIMEOUT_S = 10.0  # For the tokens of a lost scheduler. Their checks do no
 
 
 class StreamInterruptedError(UnavailableError):
-    """The scheduler is lost, is stopping or no longer has the model. Another one may continue the stream."""
+    """The scheduler is lost, is stopping or no longer has the model, or the store is lost. The stream may continue."""
 
     def __init__(self, cause: UnavailableError) -> None:
         super().__init__(str(cause))
@@ -179,6 +179,11 @@ class TokenStream:
         try:
             self._trust.require(self._choice.manifest)
             sink.add_tokens(token_ids)
+        except OutageError as error:  # The continuation computes these tokens again.
+            if sink.is_buffered:
+                self.fail(error)
+            else:
+                self.interrupt(StreamInterruptedError(error))
         except Exception as error:  # The caller also handles the tokens of other streams.
             self.fail(error)
         if sink.is_stopped and token_ids[-1] not in sink.output.stop_token_ids:
@@ -267,13 +272,18 @@ class TokenStream:
         elif isinstance(error, UnavailableError) and result.failure_kind is FailureKind.TEMPORARY:
             error.is_during_takeover = True
             error = StreamInterruptedError(error)
-        elif isinstance(error, NoRouteError) and self._attempts:  # Another partition may have the block.
+        elif isinstance(error, UnavailableError) and self._can_continue_after(error):
             error = StreamInterruptedError(error)
         elif result.failure_kind is FailureKind.INTERNAL:
             error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
         self._close(False, error)
         self.sink.report_failure(None if self._choice.continuation else result.record)  # It lacks the earlier jobs.
         self._set_result(error)
+
+    def _can_continue_after(self, error: UnavailableError) -> bool:
+        if isinstance(error, OutageError):
+            return bool(self._request_id) and not self.sink.is_buffered
+        return isinstance(error, NoRouteError) and bool(self._attempts)  # Another partition may have the block.
 
     async def _report_progress(self, is_complete: bool) -> None:
         if is_complete:

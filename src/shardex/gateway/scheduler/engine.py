@@ -9,7 +9,7 @@ from shardex.accounting.history import History
 from shardex.accounting.service import create_archive_client
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import OutageError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
@@ -182,10 +182,10 @@ class Engine:
                 generation.abort(error)
 
     async def _fail_stalled_requests(self) -> None:
-        """Answer 503 instead of waiting for a full or absent store. Tokens that were sent are paid when it recovers."""
+        """Front ends then answer 503, or continue their streams. Sent tokens are paid when the store recovers."""
         if self.writer.get_failure_duration_s() < LEDGER_TIMEOUT_S:
             return
-        self._fail_requests(UnavailableError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s"))
+        self._fail_requests(OutageError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s"))
 
     def _fail_requests(self, error: UnavailableError) -> None:
         """Answer every request with `error`, without waiting for its record."""
