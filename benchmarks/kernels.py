@@ -23,6 +23,7 @@ from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
 
 WORKLOADS = {"short": (24, 4), "medium": (128, 64)}
+_GENERATOR = np.random.default_rng()
 
 
 def measure_ms(function: Callable[[], object], duration_s: float = 1.0) -> float:
@@ -35,7 +36,7 @@ def measure_ms(function: Callable[[], object], duration_s: float = 1.0) -> float
 
 
 def create_prompt(token_count: int) -> bytes:
-    return encode_tokens(np.random.default_rng().integers(1000, size=token_count))
+    return encode_tokens(_GENERATOR.integers(1000, size=token_count))
 
 
 def measure_step(blocks: list[Block], stream_count: int, cached_count: int, token_count: int) -> float:

@@ -2,7 +2,8 @@
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.tolerance.experts qwen3_moe --request-count 100
 
-The weights are random. The routing has the shape of Qwen3-30B-A3B or Mixtral-8x7B, and a request that of `full`.
+The weights are random. The routing has the shape of Qwen3-30B-A3B, Mixtral-8x7B, gpt-oss-20b or GLM-4.5-Air,
+and a request that of `full`.
 """
 
 import argparse
@@ -26,7 +27,12 @@ from shardex.model.reference import encode_tokens, open_model
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
 
 SIZES = {"hidden_size": 256, "num_attention_heads": 4, "num_hidden_layers": 16, "max_position_embeddings": 1 << 16}
-ROUTING = {"qwen3_moe": {"num_experts": 128, "num_experts_per_tok": 8, "moe_intermediate_size": 64}, "mixtral": {}}
+ROUTING = {
+    "qwen3_moe": {"num_experts": 128, "num_experts_per_tok": 8, "moe_intermediate_size": 64},
+    "mixtral": {},
+    "gpt_oss": {"num_local_experts": 32, "intermediate_size": 64, "head_dim": 64, "sliding_window": 128},
+    "glm4_moe": {"n_routed_experts": 128, "num_experts_per_tok": 8, "moe_intermediate_size": 64, "head_dim": 64},
+}
 BLOCK_COUNT = 4
 OUTPUT_TOKEN_COUNT = 211
 

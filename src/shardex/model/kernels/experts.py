@@ -100,13 +100,20 @@ def _dispatch_row(batch: Batch, operation: Operation, row: int) -> None:
 
 
 @register_kernel
+def count_group_panels(batch: Batch, operation: Operation) -> int:
+    """Return the number of (group, panel) pairs of a product whose rows have been routed."""
+    group_count: int = load_integer(batch.workspace + batch.routing_table)
+    return group_count * -(-operation.output_size // PANEL_WIDTH)
+
+
+@register_kernel
 def multiply_groups(batch: Batch, operation: Operation, start: int, stop: int, scratch: int) -> None:
     """Run the (group, panel) pairs numbered `start` to `stop`.
 
     `weights` lists (weights, format, factors, biases) by expert.
     """
     table, panel_count = batch.workspace + batch.routing_table, -(-operation.output_size // PANEL_WIDTH)
-    for group in range(start // panel_count, min(-(-stop // panel_count), load_integer(table))):
+    for group in range(start // panel_count, -(-stop // panel_count)):
         matrix = operation.weights + 32 * load_integer(table + 8 + 24 * group)
         first_slot, slot_count = load_integer(table + 16 + 24 * group), load_integer(table + 24 + 24 * group)
         source = operation.source + 4 * first_slot * operation.input_size

@@ -107,7 +107,7 @@ def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scra
 
 @register_kernel
 def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
-    """Return the number of independent parts of `operation`."""
+    """Return the number of independent parts of `operation`; for a product with experts, the most that it can have."""
     if not row_count:
         return 0
     if operation.kind == program.MULTIPLY:
@@ -283,12 +283,17 @@ def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Calla
                 return source_digest
             operation = Operation(*_load_operation(operations + 8 * OPERATION_LENGTH * index))
             is_plain_product = operation.kind == program.MULTIPLY and not operation.slots_per_row
-            start = _find_first_item(item_count, task_count, task - first_task, is_plain_product)
-            stop = _find_first_item(item_count, task_count, task - first_task + 1, is_plain_product)
+            if not is_plain_product and not simd.compare_exchange(slot, task + 1, 0):
+                continue
+            if operation.kind == program.MULTIPLY and not is_plain_product:
+                item_count = experts.count_group_panels(batch, operation)  # Only now is the routing known.
+            is_decreasing = operation.kind == program.MULTIPLY and item_count >= task_count
+            start = _find_first_item(item_count, task_count, task - first_task, is_decreasing)
+            stop = _find_first_item(item_count, task_count, task - first_task + 1, is_decreasing)
             if is_plain_product:
                 if _run_product(batch, operation, row_count, start, stop, scratch, slot, task):
                     simd.increment_atomic(finished)
-            elif simd.compare_exchange(slot, task + 1, 0):
+            else:
                 _run_items(batch, operation, segments, row_count, start, stop, scratch, epsilon)
                 simd.increment_atomic(finished)
 
