@@ -10,6 +10,7 @@ from shardex.errors import NotFoundError, UnavailableError
 from shardex.model.checkpoints.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME, read_index
 from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.checkpoints.packing import ADAPTER_FILE_NAME, METADATA_FILE_PATTERNS, PROCESSOR_TEMPLATE_FILE_NAME
+from shardex.model.checkpoints.tekken import TEKKEN_FILE_NAME
 
 
 def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> Path:
@@ -25,7 +26,13 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
     if path.exists():
         raise NotFoundError(f"model={hub_name_or_path!r} is a file; expected the directory that holds config.json")
     # An unsupported model is refused before its weights are downloaded.
-    patterns = [*METADATA_FILE_PATTERNS, ADAPTER_FILE_NAME, PROCESSOR_TEMPLATE_FILE_NAME, INDEX_FILE_NAME]
+    patterns = [
+        *METADATA_FILE_PATTERNS,
+        ADAPTER_FILE_NAME,
+        PROCESSOR_TEMPLATE_FILE_NAME,
+        TEKKEN_FILE_NAME,
+        INDEX_FILE_NAME,
+    ]
     read_config(_download_files(hub_name_or_path, patterns, is_offline))
     directory = _download_files(hub_name_or_path, [*patterns, WEIGHTS_FILE_NAME], is_offline)
     if (directory / WEIGHTS_FILE_NAME).exists() or not (directory / INDEX_FILE_NAME).exists():

@@ -37,6 +37,7 @@ from shardex.model.checkpoints.huggingface_config import read_json
 from shardex.model.checkpoints.input_range import fit_contract_to_sample, select_input_range
 from shardex.model.checkpoints.packed_file import Extent, PackedFile
 from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, encode_header
+from shardex.model.checkpoints.tekken import TEKKEN_FILE_NAME, translate_tekken_file
 from shardex.model.layout import get_tensor_shapes, partition_layers
 from shardex.model.text.isolated_tokenizer import check_tokenizer_files
 from shardex.model.text.tokenizer import TOKENIZER_FILE_PATHS
@@ -105,6 +106,9 @@ def pack_model(
     metadata_files = _open_metadata_files(directory)
     if checkpoint.config.is_multimodal:
         metadata_files |= _open_processor_template(directory, metadata_files)
+    if "tokenizer.json" not in metadata_files and (path := directory / TEKKEN_FILE_NAME).is_file():
+        translated = translate_tekken_file(path, needs_template=not _has_chat_template(directory, metadata_files))
+        metadata_files = {name: PackedFile(content, []) for name, content in translated.items()} | metadata_files
     _check_tokenizer(directory, metadata_files)
     if settings := checkpoint.config.published_settings:
         metadata_files["config.json"] = PackedFile(msgspec.json.encode(settings), [])
@@ -271,12 +275,16 @@ def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
     return files
 
 
+def _has_chat_template(directory: Path, files: dict[str, PackedFile]) -> bool:
+    path = directory / "tokenizer_config.json"
+    has_file = any(name.endswith(".jinja") for name in files)
+    return has_file or bool(path.is_file() and read_json(path, _TemplateFile).chat_template)
+
+
 def _open_processor_template(directory: Path, files: dict[str, PackedFile]) -> dict[str, PackedFile]:
     """Return the processor's chat template as the tokenizer's, if that has none, as in Mistral Small 3.1."""
-    path, config_path = directory / PROCESSOR_TEMPLATE_FILE_NAME, directory / "tokenizer_config.json"
-    if not path.is_file() or any(name.endswith(".jinja") for name in files):
-        return {}
-    if config_path.is_file() and read_json(config_path, _TemplateFile).chat_template:
+    path = directory / PROCESSOR_TEMPLATE_FILE_NAME
+    if not path.is_file() or _has_chat_template(directory, files):
         return {}
     if not (template := read_json(path, _TemplateFile).chat_template) or not isinstance(template, str):
         raise InvalidInputError(f"{path}: chat_template must be a non-empty string")
@@ -285,17 +293,13 @@ def _open_processor_template(directory: Path, files: dict[str, PackedFile]) -> d
 
 def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
     if "tokenizer.json" not in files:
-        logger.warning(
-            "%s has no tokenizer.json, so the model will take only token IDs; if it ships a tekken.json, install "
-            "mistral-common and run "
-            "transformers.integrations.mistral.convert_tekken_tokenizer(FILE).save_pretrained(DIR)",
-            directory,
-        )
+        logger.warning("%s has no tokenizer.json, so the model will take only token IDs", directory)
     unsupported_keys = ["sanitize_control_tokens", "fast_tokenizer_files", "auto_map"]
     if read_json(directory / "config.json", dict[str, Any]).get("model_type") in ("mistral", "mistral3"):
         unsupported_keys.append("fix_mistral_regex")  # It replaces the pattern in tokenizer.json.
     for name in files:
-        settings = read_json(directory / name, dict[str, msgspec.Raw]) if name.endswith(".json") else {}
+        is_stored_json = name.endswith(".json") and (directory / name).is_file()
+        settings = read_json(directory / name, dict[str, msgspec.Raw]) if is_stored_json else {}
         for key in unsupported_keys if name == "tokenizer_config.json" else ():
             if bytes(settings.get(key, b"null")) not in (b"null", b"false", b"[]", b"{}"):
                 raise InvalidInputError(f"{directory / name}: {key} is not supported; remove it")

@@ -4,9 +4,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 from gguf import TokenType
-from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
+from tokenizers import AddedToken, Tokenizer, models, normalizers
 
 from shardex.errors import InvalidInputError
+from shardex.model.checkpoints.byte_level_tokenizer import create_byte_level_tokenizer
 from shardex.model.checkpoints.gguf_input.settings import ORIGINAL_ADVICE
 
 _SUFFIXES = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)"
@@ -87,24 +88,18 @@ def _create_tokenizer(values: dict[str, Any], scheme: _Scheme) -> Tokenizer:
     used_count = max(index for index, kind in enumerate(kinds) if kind != TokenType.UNUSED) + 1
     vocabulary = {token: index for index, token in enumerate(tokens[:used_count])}
     merges = [tuple(merge.split(" ")) for merge in values["merges"]]
-    tokenizer = Tokenizer(models.BPE(vocabulary, merges, ignore_merges=scheme.ignores_merges))
-    splits = [pre_tokenizers.Split(Regex(pattern), "isolated") for pattern in scheme.patterns]
-    byte_level = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False)
-    tokenizer.pre_tokenizer, tokenizer.decoder = pre_tokenizers.Sequence([*splits, byte_level]), decoders.ByteLevel()
+    added_tokens = [
+        AddedToken(token, special=kind == TokenType.CONTROL, normalized=False)
+        for token, kind in zip(tokens, kinds, strict=True)
+        if kind in (TokenType.CONTROL, TokenType.USER_DEFINED)
+    ]
+    tokenizer = create_byte_level_tokenizer(
+        models.BPE(vocabulary, merges, ignore_merges=scheme.ignores_merges),
+        scheme.patterns,
+        added_tokens,
+        [values["bos_token_id"]] if values.get("add_bos_token", scheme.adds_bos) else [],
+        [values["eos_token_id"]] if values.get("add_eos_token") else [],
+    )
     if scheme.is_nfc:
         tokenizer.normalizer = normalizers.NFC()
-    tokenizer.add_tokens(
-        [
-            AddedToken(token, special=kind == TokenType.CONTROL, normalized=False)
-            for token, kind in zip(tokens, kinds, strict=True)
-            if kind in (TokenType.CONTROL, TokenType.USER_DEFINED)
-        ]
-    )
-    prefix_ids = [values["bos_token_id"]] if values.get("add_bos_token", scheme.adds_bos) else []
-    suffix_ids = [values["eos_token_id"]] if values.get("add_eos_token") else []
-    tokenizer.post_processor = processors.TemplateProcessing(
-        [*(tokens[index] for index in prefix_ids), "$A", *(tokens[index] for index in suffix_ids)],
-        None,
-        [(tokens[index], index) for index in {*prefix_ids, *suffix_ids}],
-    )
     return tokenizer
