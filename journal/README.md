@@ -73,6 +73,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Models and the API
 
 - [An int16 KV cache](int16-kv-cache.md)
+- [int16 activations for prompts](int16-activations.md)
 - [Compiled kernels](compiled-kernels.md)
 - [The block's kernels](model-kernels.md), partly superseded by [compiled-kernels](compiled-kernels.md)
 - [Injecting drift at no cost per step](model-drift-injection.md)
