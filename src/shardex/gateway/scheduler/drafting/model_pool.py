@@ -19,6 +19,7 @@ from shardex.tasks import start_task
 logger = logging.getLogger(__name__)
 
 MEMORY_SHARE = 1 / 4
+MAX_DRAFTED_TOKEN_COUNT = 4096  # Of one answer. A generous `max_tokens` must not take other streams' memory.
 MAX_STREAM_COUNT = 8  # More would make drafts arrive after the tokens that they guess.
 MAX_THREAD_COUNT = 4
 MIN_IDLE_S = 60.0  # Before a model gives way to another, or a failed load is repeated.
@@ -52,6 +53,7 @@ class DraftModelPool:
         self._entries.move_to_end(manifest.manifest_id)
         entry.used_at_s = get_monotonic_s()
         capacity = min(request.max_position_count, draft.architecture.context_length)
+        capacity = min(capacity, len(request.prompt_token_ids) + MAX_DRAFTED_TOKEN_COUNT)
         size_bytes = compute_kv_size_bytes(
             manifest.content.create_draft_manifest(), draft.architecture.layer_count, capacity
         )
