@@ -206,3 +206,11 @@ def test_lag_of_most_gateways_moves_nothing():
     simulation = Simulation()
     simulation.lagging_ids = {"gateway-0", "gateway-1"}
     assert simulation.run_for(60).move_count == 0
+
+
+def test_overload_does_not_pass_from_gateway_to_gateway():
+    simulation = Simulation(4, (1.0,) * 8)
+    for gateway_id in simulation.heartbeats:
+        simulation.lagging_ids = {gateway_id}
+        simulation.run_for(5)
+    assert simulation.move_count == 2

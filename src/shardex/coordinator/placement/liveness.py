@@ -12,6 +12,7 @@ A gateway that most of its members cannot reach is also down. It is tried again 
 
 A gateway that is up is **lagging** once its event loop has been late for LAGGING_AFTER_S, unless most are. It
 then counts as **slow**, and gets no partition while another can take it, until SLOW_RETRY_DELAY_S after its lag ended.
+At most MAX_SLOW_SHARE of the gateways are slow, because an overload would otherwise pass from each to the next.
 """
 
 import dataclasses
@@ -31,6 +32,7 @@ UNREACHABLE_RETRY_DELAY_S = 30.0
 MAX_LAG_S = 0.05
 LAGGING_AFTER_S = 2.0
 SLOW_RETRY_DELAY_S = 30.0
+MAX_SLOW_SHARE = 0.25  # Rounded up.
 STABLE_AFTER_S = 2.0  # The delays double with each recent fault, so a gateway that keeps failing gets no partition.
 MAX_DOUBLING_COUNT = 6
 OUTAGE_MEMORY_S = 600.0
@@ -116,17 +118,20 @@ class LivenessTracker:
     def _find_slow_gateways(self, states: GatewayStates) -> None:
         now_s, gateways = self.now_s, {each: self._gateways[each] for each in states.up_ids}
         is_common = 2 * sum(each.late_since_s <= now_s for each in gateways.values()) > len(gateways)
+        states.slow_ids.update(key for key, each in gateways.items() if now_s < each.lagged_at_s + each.slow_duration_s)
         for gateway_id, gateway in gateways.items():
-            if now_s - gateway.late_since_s >= LAGGING_AFTER_S and not is_common:
-                if (since_s := now_s - gateway.lagged_at_s) >= gateway.slow_duration_s:
-                    doubled_s = min(2 * gateway.slow_duration_s, SLOW_RETRY_DELAY_S * 2**MAX_DOUBLING_COUNT)
-                    is_repeated = since_s < gateway.slow_duration_s + OUTAGE_MEMORY_S
-                    gateway.slow_duration_s = doubled_s if is_repeated else SLOW_RETRY_DELAY_S
-                gateway.lagged_at_s = now_s
-                states.lagging_ids.add(gateway_id)
-            if now_s - gateway.lagged_at_s < gateway.slow_duration_s:
+            if is_common or now_s - gateway.late_since_s < LAGGING_AFTER_S:
+                continue
+            if gateway_id not in states.slow_ids:
+                if len(states.slow_ids) >= MAX_SLOW_SHARE * len(gateways):
+                    continue
+                doubled_s = min(2 * gateway.slow_duration_s, SLOW_RETRY_DELAY_S * 2**MAX_DOUBLING_COUNT)
+                is_repeated = now_s < gateway.lagged_at_s + gateway.slow_duration_s + OUTAGE_MEMORY_S
+                gateway.slow_duration_s = doubled_s if is_repeated else SLOW_RETRY_DELAY_S
                 states.slow_ids.add(gateway_id)
-                states.stable_ids.discard(gateway_id)
+            gateway.lagged_at_s = now_s
+            states.lagging_ids.add(gateway_id)
+        states.stable_ids.difference_update(states.slow_ids)
 
     def _get_gateway(self, gateway_id: str) -> _Gateway:
         if gateway_id not in self._gateways:
