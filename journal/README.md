@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Partitions with one scheduler](partitions.md)
 - [Chains with lasting links](lasting-chains.md)
 - [Frames in columns](frames.md)
+- [Holds and resuming clients](holds.md)
 - [One cost model for admission, pacing and failover](cost-model.md)
 - [Token messages instead of HTTP forwarding](token-messages.md)
 - [Chain protocol 2](protocol-2.md)

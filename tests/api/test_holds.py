@@ -291,8 +291,8 @@ async def test_abandoned_hold_pays_for_the_sent_tokens_and_draws_all(monkeypatch
     exchange.connection.close()
     await wait_until(lambda: not exchange.link.streams)
     attempt.emit_tokens(5)
-    auditor = exchange.engine.auditor
-    assert not (auditor.start_checks.called or auditor.abandon_attempt.called), "either lets the seed be published"
+    await asyncio.sleep(0.1)
+    assert not exchange.engine.chains.close_attempt.called, "that would let the attempt's audit seed be published"
     (record,) = await wait_until(lambda: exchange.final_records)
     assert {(job.credit, job.signed_receipt.receipt.token_count) for job in record.jobs} == {(1, 6)}
-    assert auditor.start_checks.called
+    assert exchange.engine.auditor.start_checks.called and exchange.engine.chains.close_attempt.called

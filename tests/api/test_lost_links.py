@@ -278,6 +278,16 @@ async def test_front_end_writes_no_token_of_a_model_that_only_it_distrusts(excha
     assert b"untrusted" in response.split(b"\n\n")[-2]
 
 
+@pytest.mark.parametrize("fields", BUFFERED_FIELDS)
+async def test_buffered_output_that_only_its_front_end_distrusts_fails_after_its_record(exchange, registry, fields):
+    attempt = await exchange.send_request(max_tokens=5, **fields)
+    with mock.patch.object(exchange.frontend.node.trust, "require", side_effect=RevokedError("untrusted")):
+        attempt.emit_tokens(5)
+        response = await exchange.read_response()
+    assert b"untrusted" in response and b"token_ids" not in response and exchange.final_records
+    assert await read_net_credits(exchange, registry) == (0, 0)
+
+
 @pytest.mark.parametrize("is_remote", [False, True])
 @pytest.mark.parametrize("fields", [*BUFFERED_FIELDS, {"stream": True}])
 @pytest.mark.parametrize("max_tokens", [8, 1000])

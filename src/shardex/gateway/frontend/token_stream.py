@@ -177,13 +177,11 @@ class TokenStream:
         if sink.is_stopped or not self._machine.accepts_event(Event.OUTPUT):
             return
         try:
-            self._trust.require(self._choice.manifest)
+            if not sink.is_buffered:  # That is tested before it is sent, so that its error follows its record.
+                self._trust.require(self._choice.manifest)
             sink.add_tokens(token_ids)
         except OutageError as error:  # The continuation computes these tokens again.
-            if sink.is_buffered:
-                self.fail(error)
-            else:
-                self.interrupt(StreamInterruptedError(error))
+            self.interrupt(StreamInterruptedError(error))
         except Exception as error:  # The caller also handles the tokens of other streams.
             self.fail(error)
         if sink.is_stopped and token_ids[-1] not in sink.output.stop_token_ids:
