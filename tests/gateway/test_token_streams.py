@@ -222,7 +222,9 @@ class Simulation:
         if generator.random() < 0.2:  # The client disconnects.
             asyncio.get_running_loop().call_later(generator.uniform(0, 3), (stream.task if stream else task).cancel)
         with contextlib.suppress(ShardexError, asyncio.CancelledError):
-            history.response_count = len((await task).jobs)
+            record = await task
+            assert record, "the store never fails here, so a response must name its jobs"
+            history.response_count = len(record.jobs)
             history.is_successful = not history.is_buffered or generator.random() < 0.9
             if history.is_buffered:
                 history.delivered_ids = sink.output.token_ids if history.is_successful else []
