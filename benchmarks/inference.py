@@ -4,6 +4,7 @@ Example: python benchmarks/inference.py short:2000:60 short:4000:30 -- --standin
 
 A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, which stops a tenth of the members
 halfway through it, or by :one-holder, which pauses all but one holder of a block of the most requested model.
+With :slow, a tenth of the members run only a third of the time from then on, and with :slow-gateway, one gateway does.
 With :surge, the least requested model gets half of all requests from halfway through the phase.
 RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
 A RATE such as 3x is a multiple of the on-time rate of the last phase that had one segment and no fault.
@@ -38,6 +39,7 @@ from shardex.testing.workloads import WARM_UP_DURATION_S
 START_DELAY_S = 8.0  # For the load generator to start its processes.
 SHARDEX = [sys.executable, "-m", "shardex"]
 RECOVERED_ON_TIME_SHARE = 0.99
+THROTTLE_PERIOD_S = 0.1  # That of a cgroup's CPU quota.
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "one-holder": signal.SIGSTOP}
 
 
@@ -84,6 +86,8 @@ def fetch_holders(cluster):
 def select_failed_pids(cluster, fault, holders, request_counts):
     if fault == "one-holder":
         return sorted(holders[max(request_counts, key=request_counts.get), 1])[1:]
+    if fault == "slow-gateway":
+        return [next(node["pid"] for node in cluster["nodes"] if node["role"] == "gateway")]
     member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
     return random.sample(member_pids, len(member_pids) // 10)
 
@@ -101,6 +105,20 @@ def resolve_rates(phase, reference_per_s):
     return re.sub(r"([0-9.]+)x", lambda match: f"{float(match[1]) * reference_per_s:.0f}", phase)
 
 
+def send_signal(pids, signal_number):
+    for pid in filter(psutil.pid_exists, pids):
+        os.kill(pid, signal_number)
+
+
+def throttle_processes(pids, end_s):
+    """Let them run for a third of each THROTTLE_PERIOD_S, until the Unix time `end_s`."""
+    while time.time() < end_s:
+        send_signal(pids, signal.SIGSTOP)
+        time.sleep(2 / 3 * THROTTLE_PERIOD_S)
+        send_signal(pids, signal.SIGCONT)
+        time.sleep(THROTTLE_PERIOD_S / 3)
+
+
 def run_phase(cluster_path, cluster, phase, bench_arguments):
     fault = [name for name in phase.split(":")[3:] if name != "surge"]
     schedule = create_schedule(phase, len(cluster["models"]))
@@ -116,8 +134,10 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         if fault:
             time.sleep(max(0.0, start_at_s + schedule.duration_s / 2 - time.time()))
-            for pid in filter(psutil.pid_exists, failed_pids):
-                os.kill(pid, FAULT_SIGNALS[fault[0]])
+            if fault[0] in FAULT_SIGNALS:
+                send_signal(failed_pids, FAULT_SIGNALS[fault[0]])
+            else:
+                throttle_processes(failed_pids, start_at_s + schedule.duration_s)
         output, errors = process.communicate()
     if not output:
         sys.exit(errors.decode())
@@ -131,8 +151,7 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     report["surge"] = (
         format_surge(schedule, [second["miss_counts"] for second in report["series"]]) if schedule.surge else ""
     )
-    for pid in filter(psutil.pid_exists, failed_pids):
-        os.kill(pid, signal.SIGCONT)
+    send_signal(failed_pids, signal.SIGCONT)
     return report
 
 

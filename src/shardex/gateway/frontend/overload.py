@@ -13,7 +13,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
 from shardex.gateway.load_limit import LoadLimit
 
-MAX_COMPUTE_LAG_S = 0.04  # Just below the delay at which the scheduler refuses.
+MAX_COMPUTE_LAG_S = 0.025  # A short request passes through the loop dozens of times, and was late at 0.04.
 REQUEST_LOAD = 0.002
 OVERLOAD_MEMORY_S = 2.0
 _ALL_MODELS = ""
