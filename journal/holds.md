@@ -57,6 +57,13 @@ A pause takes 3 s to detect, which is more than a young stream's slack.
 Six kinds of request ran in a loop through the proxy, with both SDKs, while one of three gateways was killed and restarted 14 times, about 7 s apart. Of 93 answers, 92 equalled those of a quiet run, and one lost its hold
 when a scheduler was killed, two faults after another had been.
 
+The OpenAI SDK also streamed one request at a time from 4 `tiny` members, in turn through each of two gateways and the proxy, which used 78 MiB.
+
+| Tokens | Runs | Median ms at the gateways | Through the proxy | The proxy's CPU ms |
+|---|---|---|---|---|
+| 24 + 4 | 60 | 26.0, 27.7 | 30.7 | 4.7 |
+| 4,000 + 1,500 | 3 | 9,157, 9,059 | 8,923 | 633 |
+
 ## What remains
 
 - A continuation may land at its own front end. A second failure then takes both halves. The front end could disconnect its client at that point, but the next one does not know the earlier part's jobs, and would report `"jobs": null`.
