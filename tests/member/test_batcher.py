@@ -35,7 +35,7 @@ class FakeJob(Job):
             batch_interval_s=interval_s,
             max_decode_wait_s=interval_s / BLOCK_COUNT,
         )
-        super().__init__(ticket, b"", member.loaded, None, None)
+        super().__init__(ticket, b"", member.loaded, SimpleNamespace(send=lambda _: None), None)
         self.cache = object()
         self.output = b""
         self.is_idle = asyncio.Event()

@@ -32,7 +32,7 @@ def compute_passes_in_parallel(monkeypatch):
         cost = sum(map(compute_step_cost, itertools.repeat(0), positions, row_counts))
         duration_s = (cost + max(0, ROWS_PER_MEMORY_READ - sum(row_counts)) * PARAMETER_COUNT) / COST_PER_S
         outputs, now_s = [step.payload for step in current_pass.steps], asyncio.get_running_loop().time()
-        return await asyncio.sleep(duration_s, batcher.PassResult(outputs, now_s, duration_s, duration_s))
+        return await asyncio.sleep(duration_s, batcher.PassResult(outputs, now_s, duration_s, lambda: duration_s))
 
     monkeypatch.setattr(batcher, "MAX_INLINE_COST", 1)
     monkeypatch.setattr(asyncio, "to_thread", compute_pass)
@@ -41,7 +41,6 @@ def compute_passes_in_parallel(monkeypatch):
 class ChainMember(FakeMember):
     def __init__(self, block_index):
         super().__init__(PARAMETER_COUNT, block_index)
-        self.gateway = None
         self.loaded.layout.block_count, self.loaded.layout.compute_step_cost = BLOCK_COUNT, compute_step_cost
 
     def forward_steps(self, jobs, outputs, is_prefill):

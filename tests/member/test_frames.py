@@ -1,7 +1,9 @@
 """A wrong step fails only its own job, and never reaches the block."""
 
 import asyncio
+import math
 import random
+import time
 from unittest import mock
 
 import pytest
@@ -108,6 +110,16 @@ async def test_no_step_of_a_revoked_manifest_runs(member):
     member.runner._node.trust.require.side_effect = RevokedError("revoked")
     frames, causes = await run_frame(member, list_next_steps(member))
     assert (frames, list(causes.values())) == ([], [FailureCause.BUSY] * 5)
+
+
+@pytest.mark.parametrize("is_regular", [False, True])
+async def test_cpu_clock_is_not_read_between_a_pass_and_its_frame(member, monkeypatch, is_regular):
+    sent_counts, steps = [], list_next_steps(member)
+    member.runner._batcher._frame_ended_at_s = -math.inf if is_regular else math.inf
+    (destination := member.jobs[0].destination).reset_mock()
+    monkeypatch.setattr(time, "thread_time", lambda: sent_counts.append(destination.flush.call_count) or 0.0)
+    await run_frame(member, steps)
+    assert sent_counts == [0, 1]
 
 
 async def test_member_reports_its_hop_since_the_previous_report(member):

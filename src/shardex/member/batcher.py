@@ -72,7 +72,7 @@ class PassResult(NamedTuple):
     outputs: list[bytes] | None  # None after a failure, such as a lack of memory.
     started_at_s: float
     duration_s: float
-    cpu_time_s: float
+    read_cpu_time_s: Callable[[], float]  # Call it once the outputs are sent; see `HopMeter.record_pass`.
 
 
 class Batcher:
@@ -146,10 +146,11 @@ class Batcher:
         try:
             cpu_started_at_s, samplings = time.thread_time(), map(_get_sampling, jobs)
             output_rows = block.run_matrix(list(map(_get_cache, jobs)), row_counts, frame.rows, samplings)
-            cpu_time_s, ended_at_s = time.thread_time() - cpu_started_at_s, get_monotonic_s()
+            ended_at_s, queued_s = get_monotonic_s(), started_at_s - first_job.source.received_at_s
             self._decode_duration_s = ended_at_s - started_at_s
-            self._meter.record_pass(started_at_s - first_job.source.received_at_s, self._decode_duration_s, cpu_time_s)
             self._forwarder.forward_frame(jobs, frame, output_rows, ended_at_s)
+            cpu_time_s = time.thread_time() - cpu_started_at_s
+            self._meter.record_pass(first_job.gateway, queued_s, self._decode_duration_s, cpu_time_s)
         except Exception:
             logger.exception("a frame of %d steps failed", job_count)
             self._handle_error(jobs)
@@ -207,7 +208,7 @@ class Batcher:
         continue_turn()
 
     async def _run_in_thread(self, current_pass: Pass, continue_turn: Callable[[], None]) -> None:
-        self._complete_pass(current_pass, await asyncio.to_thread(_compute_pass, current_pass))
+        self._complete_pass(current_pass, await asyncio.to_thread(_compute_pass_in_thread, current_pass))
         continue_turn()
 
     def _end_turn(self) -> None:
@@ -343,8 +344,7 @@ class Batcher:
 
     def _complete_pass(self, current_pass: Pass, result: PassResult) -> None:
         self.activity_count += 1
-        jobs, (outputs, started_at_s, duration_s, cpu_time_s) = current_pass.jobs, result
-        self._meter.record_pass(started_at_s - current_pass.queued_at_s, duration_s, cpu_time_s)
+        jobs, (outputs, started_at_s, duration_s, read_cpu_time_s) = current_pass.jobs, result
         try:
             if outputs is None:
                 self._handle_error(jobs)
@@ -353,8 +353,9 @@ class Batcher:
         except Exception:
             logger.exception("cannot forward a batch of %d steps", len(jobs))
             self._handle_error(jobs)
+        queued_s = started_at_s - current_pass.queued_at_s
+        self._meter.record_pass(jobs[0].gateway, queued_s, duration_s, read_cpu_time_s(), current_pass.is_prefill)
         if current_pass.is_prefill:
-            self._meter.current.prefill_compute_s += cpu_time_s
             self._prefill_duration_s = duration_s
             self._record_speed(current_pass.cost, duration_s)
             self._advance_prompts(jobs, started_at_s + duration_s, duration_s)
@@ -388,6 +389,11 @@ def _compute_pass(current_pass: Pass) -> PassResult:
         outputs = current_pass.jobs[0].block.run_steps(current_pass.steps)
     except Exception:
         logger.exception("a batch of %d steps failed", len(current_pass.steps))
-        return PassResult(None, started_at_s, 0.0, 0.0)
-    cpu_time_s = time.thread_time() - cpu_started_at_s
-    return PassResult(outputs, started_at_s, get_monotonic_s() - started_at_s, cpu_time_s)
+        return PassResult(None, started_at_s, 0.0, lambda: 0.0)
+    duration_s = get_monotonic_s() - started_at_s
+    return PassResult(outputs, started_at_s, duration_s, lambda: time.thread_time() - cpu_started_at_s)
+
+
+def _compute_pass_in_thread(current_pass: Pass) -> PassResult:
+    cpu_time_s = (result := _compute_pass(current_pass)).read_cpu_time_s()  # No other thread has this one's clock.
+    return result._replace(read_cpu_time_s=lambda: cpu_time_s)

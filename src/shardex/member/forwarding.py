@@ -69,7 +69,7 @@ class Forwarder:
             frame.tickets = [sealed if is_direct and not position else None for sealed, position in pairs]
         if is_last and len(input_rows) > len(jobs) * input_row_size:  # A prompt's output is its last position's.
             frame.positions = [job.computed_count - 1 for job in jobs]
-        frame.sent_at_s = self._meter.record_spooling(started_at_s, first_job.gateway)
+        frame.sent_at_s = self._meter.record_spooling(started_at_s)
         first_job.destination.queue_message(frame, Priority.DECODE)
         first_job.destination.flush()
         for job in ended_jobs:
@@ -109,7 +109,7 @@ class Forwarder:
             return
         if parts:
             self.write_error = ""
-        self._meter.record_spooling(started_at_s, jobs[0].gateway)
+        self._meter.record_spooling(started_at_s)
         outbox.begin_batch()
         try:
             for job, steps in results:

@@ -45,19 +45,28 @@ class HopMeter:
         self.current.link_s += delay_s - link.min_delay_s + link.min_one_way_s
         self.current.frame_count += 1
 
-    def record_pass(self, queued_s: float, duration_s: float, cpu_time_s: float) -> None:
-        times = self.current
+    def record_pass(
+        self, gateway: Connection, queued_s: float, duration_s: float, cpu_time_s: float, is_prefill: bool = False
+    ) -> None:
+        """End a pass, and report to `gateway` if that is due. A timer would wake the process.
+
+        Reading a thread's CPU clock lets Linux end an expired time slice, which would hold finished outputs back until
+        the next one. So `cpu_time_s` is read after they are sent, and counts only up to the computation's `duration_s`.
+        """
+        times, compute_s = self.current, min(cpu_time_s, duration_s)
         times.pass_count += 1
         times.queued_s += max(0.0, queued_s)
-        times.compute_s += cpu_time_s
-        times.core_wait_s += max(0.0, duration_s - cpu_time_s)
+        times.compute_s += compute_s
+        times.core_wait_s += duration_s - compute_s
+        if is_prefill:
+            times.prefill_compute_s += compute_s
+        if (now_s := get_monotonic_s()) >= self._report_at_s:
+            self._send_report(gateway, now_s)
 
-    def record_spooling(self, started_at_s: float, gateway: Connection) -> float:
-        """End a pass, report to `gateway` if that is due, and return the time. A timer would wake the process."""
+    def record_spooling(self, started_at_s: float) -> float:
+        """Return the time."""
         now_s = get_monotonic_s()
         self.current.spool_s += now_s - started_at_s
-        if now_s >= self._report_at_s:
-            self._send_report(gateway, now_s)
         return now_s
 
     def _send_report(self, gateway: Connection, now_s: float) -> None:
