@@ -3,7 +3,7 @@
 **Load** is in cores: the CPU time that a request needs per second to meet its deadlines. A new request's **level** is
 the whole load, plus a part of its account's and of its model's. So the busiest of those reach the limit first.
 **Pressure** is a measured delay divided by its target. The limit falls while it is above 1, and otherwise rises.
-Below BURST_PRESSURE it starts its fall above the admitted level, so a brief delay refuses nothing.
+Its fall starts at the admitted level times BURST_PRESSURE over the pressure, so a slight delay refuses nothing.
 A delay that no rise in requests explains is a **stall**, which refusals would not shorten, until it has lasted.
 """
 
@@ -73,7 +73,7 @@ class LoadLimit:
         if pressure <= 1:
             ceiling = max(BURST_LEVEL, 2 * self._peak_level)
         elif admitted_level:
-            ceiling = self._peak_level * max(1, BURST_PRESSURE / pressure)
+            ceiling = self._peak_level * BURST_PRESSURE / pressure
         else:
             return  # A lower limit would not end the running requests sooner, and would delay the recovery.
         factor = min(_MAX_PRESSURE_RATIO, max(1 / _MAX_PRESSURE_RATIO, pressure)) ** (-GAIN_PER_S * elapsed_s)

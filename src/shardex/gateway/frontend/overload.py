@@ -14,7 +14,7 @@ from shardex.errors import OverloadedError
 from shardex.gateway.load_limit import LoadLimit
 
 MAX_COMPUTE_LAG_S = 0.025  # A short request passes through the loop dozens of times, and was late at 0.04.
-REQUEST_LOAD = 0.002
+REQUEST_LOAD = 0.004  # The lowest limit is then about 60 requests.
 OVERLOAD_MEMORY_S = 2.0
 _ALL_MODELS = ""
 
