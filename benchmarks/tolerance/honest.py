@@ -103,12 +103,16 @@ def measure_family(
     return tally
 
 
-def plan_tasks(comparison_count: int, seed_count: int) -> Iterator[tuple[int, str, int, int]]:
+def plan_tasks(comparison_count: int, seed_count: int, first_seed: int = 0) -> Iterator[tuple[int, str, int, int]]:
     """Yield (block index, family, comparison count, seed). The first block takes only token IDs."""
     for family in reversed(EXPERT_FAMILIES):
         block_indices = range(0 if family in ("natural", "one_token", "long") else 1, BLOCK_COUNT)
         count = int(comparison_count * FAMILY_SHARES[family]) // (len(block_indices) * seed_count) + 1
-        yield from ((index, family, count, seed) for seed in range(seed_count) for index in block_indices)
+        yield from (
+            (index, family, count, seed)
+            for seed in range(first_seed, first_seed + seed_count)
+            for index in block_indices
+        )
 
 
 load_model = functools.cache(Model)
@@ -126,6 +130,7 @@ def main() -> None:
     parser.add_argument("--comparison-count", type=int, default=100_000)
     parser.add_argument("--families", nargs="+", choices=EXPERT_FAMILIES)
     parser.add_argument("--seed-count", type=int, default=1, help="searches per block and searched family")
+    parser.add_argument("--first-seed", type=int, default=0, help="to continue an earlier run with other inputs")
     parser.add_argument("--cpu-names", nargs="*", choices=CPU_FEATURES, default=[], help="more compilation targets")
     parser.add_argument("--wire-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
@@ -134,7 +139,9 @@ def main() -> None:
     has_experts = read_config(arguments.model_directory).architecture.experts is not None
     arguments.families = arguments.families or (EXPERT_FAMILIES if has_experts else FAMILIES)
     tasks = [
-        task for task in plan_tasks(arguments.comparison_count, arguments.seed_count) if task[1] in arguments.families
+        task
+        for task in plan_tasks(arguments.comparison_count, arguments.seed_count, arguments.first_seed)
+        if task[1] in arguments.families
     ]
     dtypes = arguments.wire_dtype, arguments.kv_dtype
     run = functools.partial(run_task, arguments.model_directory, dtypes, arguments.cpu_names)
