@@ -16,7 +16,7 @@ from shardex.coordinator import leases, members
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.placement import presence
 from shardex.coordinator.placement import service as placement
-from shardex.coordinator.placement.planner import PlacementChanges
+from shardex.coordinator.placement.planner import PlacementChanges, merge_admissions
 from shardex.errors import RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import BlockEntry, FileEntry, Shard
 from shardex.manifest.signing import sign_manifest
@@ -181,6 +181,30 @@ async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
         await leader._commit_changes(PlacementChanges(partitions, {}, []))
         assert (await members.get("member")).partition_id == expected_id
         assert bool(await first_node.registry.partitions.get(partition_id)) == bool(expected_id)
+
+
+async def test_placement_leader_stays_while_its_round_is_slow(plane, monkeypatch):
+    monkeypatch.setattr(placement, "TAKEOVER_AFTER_S", 3.0)
+    monkeypatch.setattr(placement.PlacementService, "_run_round", lambda *_: asyncio.Event().wait())
+    nodes = [await plane.start_node(name, Role.GATEWAY) for name in "ab"]
+    await plane.stop_node("coordinator-0")
+    services = [placement.PlacementService(node, None, None) for node in nodes]
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(service.run()) for service in services]
+        await wait_until(lambda: any(service.planner for service in services))
+        planners = [service.planner for service in services]
+        await asyncio.sleep(1.5 * placement.TAKEOVER_AFTER_S)
+        for task in tasks:
+            task.cancel()
+    assert [service.planner for service in services] == planners
+
+
+def test_planned_row_keeps_an_admission_that_overtook_it():
+    kept, dropped, added = (BlockId("model", index) for index in range(3))
+    previous = MemberRecord(CAPACITY, "old", kept, (dropped,))
+    planned, current = MemberRecord(CAPACITY, "new", kept, (added,)), replace(previous, admitted_blocks=(kept, dropped))
+    assert merge_admissions(previous, planned, current) == replace(planned, admitted_blocks=(kept,))
+    assert merge_admissions(previous, planned, replace(current, is_online=False)) is None
 
 
 async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_manifest):

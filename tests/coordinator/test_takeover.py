@@ -214,3 +214,12 @@ def test_overload_does_not_pass_from_gateway_to_gateway():
         simulation.lagging_ids = {gateway_id}
         simulation.run_for(5)
     assert simulation.move_count == 2
+
+
+def test_gateway_that_lags_during_a_general_overload_keeps_its_partitions():
+    generator, simulation = random.Random(0), Simulation(20, (1.0,) * 40)
+    for _ in range(20):
+        simulation.lagging_ids = {"gateway-0", *generator.sample(list(simulation.heartbeats), 3)}
+        simulation.run_for(1).lagging_ids = {"gateway-0"}
+        simulation.run_for(5)
+    assert simulation.move_count == 0

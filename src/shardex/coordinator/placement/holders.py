@@ -151,11 +151,12 @@ def _relieve_large_members(slots: list[Slot], cost: BlockCost, needed_count: int
             needed_count -= _move_spare_member(donors, slot, 1)
 
 
+def count_loading_members(members: list[Member]) -> int:
+    return sum(record.is_online and not record.is_admitted for member in members if (record := member.record).block)
+
+
 def count_allowed_moves(members: list[Member]) -> int:
-    loading_count = sum(
-        record.is_online and not record.is_admitted for member in members if (record := member.record).block
-    )
-    return math.ceil(MAX_LOADING_SHARE * len(members)) - loading_count
+    return math.ceil(MAX_LOADING_SHARE * len(members)) - count_loading_members(members)
 
 
 def follow_demand(slots: list[Slot], receiver_ids: Container[str], max_move_count: int) -> None:

@@ -10,9 +10,10 @@ Time is counted in this coordinator's ticks, so that its own pause or overload m
 
 A gateway that most of its members cannot reach is also down. It is tried again after a delay, as it then has none.
 
-A gateway that is up is **lagging** once its event loop has been late for LAGGING_AFTER_S, unless most are. It
+A gateway that is up is **lagging** once its event loop has been late for LAGGING_AFTER_S. It
 then counts as **slow**, and gets no partition while another can take it, until SLOW_RETRY_DELAY_S after its lag ended.
-At most MAX_SLOW_SHARE of the gateways are slow, because an overload would otherwise pass from each to the next.
+Moves only make a general overload worse. So at most MAX_SLOW_SHARE of the gateways are slow, and none is lagging
+within OVERLOAD_MEMORY_S after more than that share were late.
 """
 
 import dataclasses
@@ -32,7 +33,8 @@ UNREACHABLE_RETRY_DELAY_S = 30.0
 MAX_LAG_S = 0.05
 LAGGING_AFTER_S = 2.0
 SLOW_RETRY_DELAY_S = 30.0
-MAX_SLOW_SHARE = 0.25  # Rounded up.
+MAX_SLOW_SHARE = 0.1  # Rounded up.
+OVERLOAD_MEMORY_S = 10.0
 STABLE_AFTER_S = 2.0  # The delays double with each recent fault, so a gateway that keeps failing gets no partition.
 MAX_DOUBLING_COUNT = 6
 OUTAGE_MEMORY_S = 600.0
@@ -70,6 +72,7 @@ class _Gateway:
 class LivenessTracker:
     def __init__(self) -> None:
         self.now_s = 0.0
+        self._overloaded_at_s = -math.inf
         self._gateways: dict[str, _Gateway] = {}
 
     def record_heartbeat(self, gateway_id: str, state: SchedulerState, lag_s: float = 0.0) -> None:
@@ -117,13 +120,15 @@ class LivenessTracker:
 
     def _find_slow_gateways(self, states: GatewayStates) -> None:
         now_s, gateways = self.now_s, {each: self._gateways[each] for each in states.up_ids}
-        is_common = 2 * sum(each.late_since_s <= now_s for each in gateways.values()) > len(gateways)
+        max_count = math.ceil(MAX_SLOW_SHARE * len(gateways))
+        if sum(each.late_since_s <= now_s for each in gateways.values()) > max_count:
+            self._overloaded_at_s = now_s
         states.slow_ids.update(key for key, each in gateways.items() if now_s < each.lagged_at_s + each.slow_duration_s)
         for gateway_id, gateway in gateways.items():
-            if is_common or now_s - gateway.late_since_s < LAGGING_AFTER_S:
+            if now_s - gateway.late_since_s < LAGGING_AFTER_S or now_s < self._overloaded_at_s + OVERLOAD_MEMORY_S:
                 continue
             if gateway_id not in states.slow_ids:
-                if len(states.slow_ids) >= MAX_SLOW_SHARE * len(gateways):
+                if len(states.slow_ids) >= max_count:
                     continue
                 doubled_s = min(2 * gateway.slow_duration_s, SLOW_RETRY_DELAY_S * 2**MAX_DOUBLING_COUNT)
                 is_repeated = now_s < gateway.lagged_at_s + gateway.slow_duration_s + OUTAGE_MEMORY_S

@@ -13,6 +13,7 @@ from shardex.coordinator.placement.holders import (
     assign_free_members,
     assign_stalled_members,
     count_allowed_moves,
+    count_loading_members,
     create_slots,
     divide_slots,
     follow_demand,
@@ -28,6 +29,9 @@ from shardex.registry.records import BlockId, MemberRecord, PartitionRecord
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
 ARRIVAL_PAUSE_S = 1.0
 MAX_DEFERRAL_S = 30.0
+# While more holders load their blocks, partitions are still being divided, which would separate them from standbys.
+MAX_LOADING_SHARE_FOR_STANDBYS = 0.06
+MAX_LOADING_COUNT_FOR_STANDBYS = 100  # The greater of the two applies.
 # Demand is averaged over these times plus the download time of a block, since a move cannot serve a shorter change.
 RISING_DEMAND_TIME_CONSTANT_S = 1.0
 FALLING_DEMAND_TIME_CONSTANT_S = 20.0
@@ -54,6 +58,15 @@ class PlacementChanges(NamedTuple):
     new_partitions: dict[str, PartitionRecord]
     members: dict[str, MemberRecord]
     empty_partition_ids: list[str]
+
+
+def merge_admissions(
+    previous: MemberRecord, planned: MemberRecord, current: MemberRecord | None
+) -> MemberRecord | None:
+    """Return `planned` with the admissions that its row has gained since `previous`; None if more has changed."""
+    if current is None or replace(current, admitted_blocks=previous.admitted_blocks) != previous:
+        return None
+    return replace(planned, admitted_blocks=tuple(b for b in current.admitted_blocks if b in planned.assigned_blocks))
 
 
 class Planner:
@@ -171,7 +184,9 @@ class Planner:
 
         if is_due and state.uses_screens:
             assign_screeners(slots, divide_slots(slots, partitions), self._generator)
-        elif is_due:
+        elif is_due and count_loading_members(holders) <= max(
+            MAX_LOADING_SHARE_FOR_STANDBYS * len(holders), MAX_LOADING_COUNT_FOR_STANDBYS
+        ):
             assign_standbys(slots, divide_slots(slots, partitions), self._generator, may_return)
         self.uncovered_slot_count = sum(slot.coverage == 0 for slot in slots)
         return partitions

@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import itertools
 import logging
 import random
 from typing import NoReturn
@@ -12,10 +11,10 @@ from msgspec import Struct
 from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.leases import LeaseService
-from shardex.coordinator.member_rows import commit_member_rows
+from shardex.coordinator.member_rows import BATCH_ROW_COUNT, commit_member_rows
 from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
-from shardex.coordinator.placement.planner import PlacementChanges, PlacementInput, Planner
+from shardex.coordinator.placement.planner import PlacementChanges, PlacementInput, Planner, merge_admissions
 from shardex.coordinator.placement.presence import assess_members
 from shardex.coordinator.placement.takeover import Leadership, TakeoverService, map_gateway_sites
 from shardex.errors import UnavailableError
@@ -26,7 +25,7 @@ from shardex.node.runtime import Node
 from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_table
 from shardex.store.revision_clock import RevisionClock
 from shardex.store.table import Table, refresh_tables
-from shardex.tasks import run_together, wait_for_event
+from shardex.tasks import run_periodically, run_together, wait_for_event
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Request
 from shardex.trust.identity import Role
@@ -38,12 +37,18 @@ MAX_ROUND_INTERVAL_S = 2.0
 IDLE_ROUND_INTERVAL_S = 1.05  # While the registry is unchanged. Just over the planner's ARRIVAL_PAUSE_S.
 # Planning blocks the event loop that grants leases, so it is given at most this share of the time.
 MAX_PLANNING_SHARE = 0.05
-HEARTBEAT_INTERVAL_S = 2.0
+HEARTBEAT_INTERVAL_S = 1.0
+LEADERSHIP_POLL_INTERVAL_S = 0.5
 TAKEOVER_AFTER_S = 6.0  # A gateway that fails with the leader must be replaced within 10 s.
 PRESENCE_TIMEOUT_S = 2.0
+MAX_PRESENCE_AGE_S = 30.0
+# The planner's clock advances by at most this per round, so that no stall here or in the store ages a member.
+MAX_CLOCK_STEP_S = 3.0
 MAX_DEMAND_AGE_S = 60.0
 MAX_CHANGE_COUNT_PER_ROUND = 2000
+CONCURRENT_BATCH_COUNT = 4
 _LEADER_KEY = "leader"
+_HEARTBEAT_KEY = "heartbeat"
 
 
 class PresentMembers(Struct, array_like=True):
@@ -70,6 +75,8 @@ class PlacementService:
         self._manifest_use = open_use_table(node.store)
         self._use_clock = RevisionClock(self._manifest_use, MAX_AGE_S)
         self._demand_clock = RevisionClock(node.registry.demand, MAX_DEMAND_AGE_S)
+        self._answers: dict[Connection, tuple[PresentMembers, float]] = {}  # With their times.
+        self._planner_time_s = self._planned_at_s = get_monotonic_s()
         self._leader_revision = 0
         self._leader_changed_at_s = get_monotonic_s()
         self._block_costs: dict[str, tuple[BlockCost, ...]] = {}
@@ -79,17 +86,16 @@ class PlacementService:
         node.endpoint.on_request(GetPresentMembers, self._get_present_members, Role.COORDINATOR)
 
     async def run(self) -> None:
-        await run_together(self._run_rounds(), self.takeover.run())
+        keeping = run_periodically(self._keep_leadership, LEADERSHIP_POLL_INTERVAL_S)
+        await run_together(keeping, self._run_rounds(), self.takeover.run())
 
     async def _run_rounds(self) -> NoReturn:
         while True:
             planning_s = 0.0
             self._is_registry_changed.clear()
             try:
-                if planner := await self._keep_leadership():
-                    planning_s = await self._run_round(planner)
-                else:
-                    self.takeover.leadership = None
+                if self.planner:
+                    planning_s = await self._run_round(self.planner)
             except UnavailableError as error:
                 logger.warning("placement round failed: %s", error)
             delay_s = min(max(planning_s / MAX_PLANNING_SHARE, MIN_ROUND_INTERVAL_S), MAX_ROUND_INTERVAL_S)
@@ -97,29 +103,30 @@ class PlacementService:
             await wait_for_event(self._is_registry_changed, IDLE_ROUND_INTERVAL_S - delay_s)
 
     async def _keep_leadership(self) -> Planner | None:
+        """It does not wait for a round, which may take longer than TAKEOVER_AFTER_S on a busy coordinator."""
         if self.planner and get_monotonic_s() - self._leader_changed_at_s < HEARTBEAT_INTERVAL_S:
             return self.planner
-        leader_id, revision = await self._leader.get_with_revision(_LEADER_KEY)
-        silence_s = get_monotonic_s() - self._leader_changed_at_s
+        rows = await self._leader.get_many([_LEADER_KEY, _HEARTBEAT_KEY])
+        self.takeover.store_used_at_s = now_s = get_monotonic_s()
+        leader_id, revision = rows.get(_LEADER_KEY, (None, 0))
+        fence = {self._leader.get_store_key(_LEADER_KEY): revision}
+        if fence == self._fence and leader_id == self._node.node_id:
+            if await self._leader.write({_HEARTBEAT_KEY: leader_id}, conditions=fence):
+                self._leader_changed_at_s = now_s
+            return self.planner
+        self.planner = self.takeover.leadership = None
         if leader_id not in (None, self._node.node_id):
-            self.planner, self.takeover.store_used_at_s = None, get_monotonic_s()
-            if revision != self._leader_revision:
-                self._leader_revision, self._leader_changed_at_s = revision, get_monotonic_s()
+            if (latest_revision := max(row[1] for row in rows.values())) != self._leader_revision:
+                self._leader_revision, self._leader_changed_at_s = latest_revision, now_s
                 return None
-            if silence_s < TAKEOVER_AFTER_S:
+            if now_s - self._leader_changed_at_s < TAKEOVER_AFTER_S:
                 return None
-        new_revision = await self._leader.compare_and_swap(_LEADER_KEY, revision, self._node.node_id)
-        if new_revision is None:
-            self.planner = None
-            return None
-        self._leader_revision, self._leader_changed_at_s = new_revision, get_monotonic_s()
-        self._fence[self._leader.get_store_key(_LEADER_KEY)] = new_revision
-        self.takeover.store_used_at_s = get_monotonic_s()
-        # After a pause or a store outage, the absence timers restart: the coordinator was absent, not the members.
-        if self.planner is None or silence_s >= TAKEOVER_AFTER_S:
+        if new_revision := await self._leader.compare_and_swap(_LEADER_KEY, revision, self._node.node_id):
             logger.info("this coordinator now runs placement")
-            self.planner = Planner(random.SystemRandom(), get_monotonic_s())
+            self._fence, self._leader_changed_at_s = dict.fromkeys(fence, new_revision), now_s
+            self.planner = Planner(random.SystemRandom(), self._planner_time_s)
             self.takeover.leadership = Leadership(self._fence, {}, ())
+            self._is_registry_changed.set()
         return self.planner
 
     async def _run_round(self, planner: Planner) -> float:
@@ -127,11 +134,15 @@ class PlacementService:
         registry = self._registry
         faults = await self._collect_present_members()
         await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand, self._manifest_use])
-        self.takeover.store_used_at_s = started_at_s = get_monotonic_s()
+        if planner is not self.planner:
+            return 0.0
+        started_at_s = get_monotonic_s()
+        self._planner_time_s += min(started_at_s - self._planned_at_s, MAX_CLOCK_STEP_S)
+        self._planned_at_s = started_at_s
         present_ids, unreachable_ids = assess_members(faults, registry.ownership.get_scheduler_id)
         state = self._create_input(present_ids)
         self.takeover.leadership = Leadership(self._fence, state.demand, unreachable_ids)
-        changes = planner.plan_round(state, started_at_s)
+        changes = planner.plan_round(state, self._planner_time_s)
         planning_s = get_monotonic_s() - started_at_s
         await self._commit_changes(changes)
         return planning_s
@@ -173,19 +184,42 @@ class PlacementService:
 
     async def _commit_changes(self, changes: PlacementChanges) -> None:
         """Rows that fail their conditions are planned again in the next round."""
-        members, partitions = self._registry.members, self._registry.partitions
-        # A long commit would delay the heartbeat, so the remainder waits for later rounds.
-        rows = dict(itertools.islice(changes.members.items(), MAX_CHANGE_COUNT_PER_ROUND))
-        revisions = {member_id: members.revisions[member_id] for member_id in rows}
-        if await partitions.write(changes.new_partitions, conditions=self._fence):
-            await commit_member_rows(members, rows, self._fence, revisions)
-            await partitions.write({}, changes.empty_partition_ids, self._fence)
+        members, partitions, fence = self._registry.members, self._registry.partitions, self._fence
+        # The remainder waits for later rounds, so that a failure is repaired meanwhile.
+        member_ids = list(changes.members)[:MAX_CHANGE_COUNT_PER_ROUND]
+        previous_rows = {member_id: members.rows[member_id] for member_id in member_ids}
+
+        async def commit_batches() -> None:
+            while batch_ids := member_ids[-BATCH_ROW_COUNT:]:
+                del member_ids[-BATCH_ROW_COUNT:]
+                rows = {
+                    key: row
+                    for key in batch_ids
+                    if (row := merge_admissions(previous_rows[key], changes.members[key], members.rows.get(key)))
+                }
+                await commit_member_rows(members, rows, fence, {key: members.revisions[key] for key in rows})
+
+        if await partitions.write(changes.new_partitions, conditions=fence):
+            try:
+                await asyncio.gather(*(commit_batches() for _ in range(CONCURRENT_BATCH_COUNT)))
+            finally:
+                member_ids.clear()
+            await partitions.write({}, changes.empty_partition_ids, fence)
 
     async def _collect_present_members(self) -> dict[str, MemberFaults]:
+        """A coordinator that is connected but slow must not make its members absent, so its last answer stands."""
         connections = list(self._node.link.pool.connections.values())
         calls = (connection.call(GetPresentMembers(), PRESENCE_TIMEOUT_S) for connection in connections)
-        results = await asyncio.gather(*calls, return_exceptions=True)
-        answers = [result for result in results if isinstance(result, PresentMembers)]
+        results, now_s = await asyncio.gather(*calls, return_exceptions=True), get_monotonic_s()
+        self._answers = {
+            key: answer
+            for key, answer in self._answers.items()
+            if key in connections and answer[1] > now_s - MAX_PRESENCE_AGE_S
+        }
+        for connection, result in zip(connections, results, strict=True):
+            if isinstance(result, PresentMembers):
+                self._answers[connection] = result, now_s
+        answers = [answer for answer, _ in self._answers.values()]
         faults = dict(item for answer in answers for item in answer.faults.items())
         return {each: faults.get(each) or MemberFaults() for answer in answers for each in answer.member_ids}
 

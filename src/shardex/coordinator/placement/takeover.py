@@ -24,7 +24,7 @@ from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
-STORE_SILENCE_S = 4.5  # A round of placement uses the store at least every 4 s.
+STORE_SILENCE_S = 4.5  # Placement reads its leader's row every second.
 DEMAND_TIME_CONSTANT_S = 10.0  # Partitions follow a slower average than members, whose moves cost streams nothing.
 BUSY_CPU_SHARE = 0.6
 MAX_MOVE_COUNT = BATCH_KEY_COUNT // 2  # Per transaction.
@@ -33,7 +33,7 @@ MAX_MOVE_COUNT = BATCH_KEY_COUNT // 2  # Per transaction.
 class Leadership(NamedTuple):
     """What the latest round of the placement leader found."""
 
-    fence: Mapping[str, int]  # The conditions of every write. The leader updates them in place.
+    fence: Mapping[str, int]  # The conditions of every write.
     demand: Mapping[str, float]
     unreachable_ids: Container[str]
 
