@@ -48,12 +48,11 @@ RENEWAL_INTERVAL_S = 1.0  # Per connection.
 BATCHES_PER_RECORD = 4  # From one record of a stream to its next.
 
 
-async def fill_log(store, population, gateway_index, options):
-    """Return the number of batches and their credit."""
+async def fill_log(store, population, gateway_index, options, funded_ids):
+    """Return the number of batches and their credit. `funded_ids` holds the accounts that have a pool."""
     writer_id, credit = os.urandom(8).hex(), 0
     appender, due_streams, final_jobs = LogAppender(store, writer_id), collections.defaultdict(list), []
     await appender.claim_log()
-    funded_ids = set()
     while (sequence := appender.head.sequence) <= options.batches or due_streams or final_jobs:
         batch = Batch()
         for job in final_jobs:
@@ -68,9 +67,10 @@ async def fill_log(store, population, gateway_index, options):
             streams.append((stream, stream.list_record_times_s(), 0))
             if stream.record.account_id not in funded_ids:
                 funded_ids.add(stream.record.account_id)
-                batch.withdrawals[stream.record.account_id] = 10**8
+                batch.pool_withdrawals[stream.record.account_id] = 10**10
         for stream, (time_s, *later_times_s), prior_revision in streams:
             batch.requests.append(record := stream.create_record(time_s, prior_revision))
+            batch.pool_draws[record.account_id] = batch.pool_draws.get(record.account_id, 0) + record.added_credit
             if later_times_s:
                 continued_streams.append((stream, later_times_s))
             else:
@@ -128,7 +128,8 @@ async def measure_settlement(options, resources, store, operator, directory, por
     for process in settlers:
         process.suspend()
         resources.callback(process.resume)
-    fills = (fill_log(store, population, index, options) for index in range(options.gateways))
+    funded_ids = set()
+    fills = (fill_log(store, population, index, options, funded_ids) for index in range(options.gateways))
     batch_count, credit = map(sum, zip(*await asyncio.gather(*fills), strict=True))
     request_count = options.gateways * options.batches * options.batch_requests
     for cpu_index in options.coordinator_cpus * options.competitors:
