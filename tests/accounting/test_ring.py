@@ -9,6 +9,7 @@ from shardex.accounting.operations import grant_credit
 from shardex.accounting.ring import RANK_DELAY_S, WATCHED_WRITER_COUNT
 from shardex.accounting.standings import IDLE_TIMEOUT_S, MAX_WRITE_COUNT
 from shardex.errors import UnavailableError
+from shardex.ledger.encoding import encode_value
 from shardex.ledger.views import Standing
 from tests.accounting.simulation import simulate
 from tests.accounting.test_adoption import list_check_ids
@@ -150,3 +151,15 @@ async def test_standings_follow_a_conviction_through_timeouts_and_a_takeover(coo
     await asyncio.sleep(20)
     await gateway.writer.load_standings(["honest", "cheater"])
     assert list(map(gateway.writer.get_standing, ["honest", "cheater"])) == [Standing(200, 0), Standing()]
+
+
+@simulate
+async def test_many_gateways_refresh_their_standings_less_often(cooperative):
+    gateway, *_ = await start_ring(cooperative, 100)
+    gateway.writer.get_standing("member")
+    await asyncio.sleep(3)
+    key_counts = count_read_keys(gateway)
+    await cooperative.store.transact({}, {layout.STANDING_PREFIX + "member": encode_value(Standing(7, 1))})
+    await asyncio.sleep(20)
+    assert gateway.writer.get_standing("member") == Standing(7, 1)
+    assert key_counts[layout.STANDING_PREFIX + "member"] == 4

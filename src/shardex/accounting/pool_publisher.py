@@ -15,12 +15,13 @@ from shardex.store.interface import Snapshot
 
 READ_BYTES_PER_S = 500_000  # For all gateways together, each of which reads every table.
 MAX_INTERVAL_S = 10.0
+UNCHANGED_INTERVAL_FACTOR = 4  # A table that only advances the sequences is this much less urgent.
 
 
 class PoolPublisher:
     def __init__(self) -> None:
         self._active_at_s: dict[str, float] = {}  # By the ID of each account that has a pool.
-        self._due_at_s = 0.0
+        self._due_at_s = self._refresh_due_at_s = 0.0
 
     def update_table(self, state: LedgerState, snapshot: Snapshot) -> None:
         """`snapshot` holds the heads and the recalls, and `state` has applied every batch of those heads."""
@@ -37,12 +38,15 @@ class PoolPublisher:
         if not accounts:
             return
         heads = {writer_id: head for writer_id, head in decode_heads(snapshot).items() if head.is_active}
-        state.pool_table = update_pools(
+        table = update_pools(
             state.pool_table,
             accounts,
             {writer_id: state.sequences[writer_id] for writer_id in heads},
             min((head.pool_generation for head in heads.values()), default=state.pool_table.generation),
             starved_ids | {key for key, time_s in self._active_at_s.items() if now_s >= time_s + IDLE_TIMEOUT_S},
         )
-        read_size_bytes = len(encode_compressed_value(state.pool_table)) * len(heads)
-        self._due_at_s = now_s + min(read_size_bytes / READ_BYTES_PER_S, MAX_INTERVAL_S)
+        if now_s < self._refresh_due_at_s and table.has_same_pools(state.pool_table):
+            return
+        state.pool_table, interval_s = table, len(encode_compressed_value(table)) * len(heads) / READ_BYTES_PER_S
+        self._due_at_s = now_s + min(interval_s, MAX_INTERVAL_S)
+        self._refresh_due_at_s = now_s + min(UNCHANGED_INTERVAL_FACTOR * interval_s, MAX_INTERVAL_S)

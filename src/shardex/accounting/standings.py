@@ -18,6 +18,9 @@ from shardex.store.interface import Selector, Store
 from shardex.tasks import wait_for_event
 
 REFRESH_INTERVAL_S = 2.0
+# Many gateways refresh less often. They have so many members that each standing is written only every 10 s or more.
+MAX_COOPERATIVE_REFRESHES_PER_S = 20
+MAX_REFRESH_INTERVAL_S = 10.0
 MIN_REFRESH_INTERVAL_S = 0.05  # While new members are asked about.
 MAX_READ_COUNT = 256  # Per refresh.
 MAX_WRITE_COUNT = 500  # Per transaction.
@@ -50,9 +53,10 @@ class Standings:
                 self._standings.pop(member_id, None)
                 self._standings[member_id] = layout.decode_entry(snapshot, layout.STANDING_PREFIX + member_id, Standing)
 
-    async def refresh_when_due(self) -> None:
-        """Read the new members as soon as there are any, and after REFRESH_INTERVAL_S the least recently read."""
-        deadline_s = get_monotonic_s() + REFRESH_INTERVAL_S
+    async def refresh_when_due(self, writer_count: int) -> None:
+        """Read the new members as soon as there are any, and after an interval the least recently read."""
+        shared_interval_s = min(writer_count / MAX_COOPERATIVE_REFRESHES_PER_S, MAX_REFRESH_INTERVAL_S)
+        deadline_s = get_monotonic_s() + max(REFRESH_INTERVAL_S, shared_interval_s)
         while (remaining_s := deadline_s - get_monotonic_s()) > 0:
             self._has_new_members.clear()
             await self.load_standings(sorted(self._used_at_s.keys() - self._standings.keys()))

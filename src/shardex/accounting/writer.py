@@ -171,7 +171,7 @@ class LedgerWriter:
             run_periodically(self._poll_store, POLL_INTERVAL_S, is_aligned=True),
             run_periodically(self._commit_when_due, 0),
             run_periodically(self._update_overview, OVERVIEW_INTERVAL_S),
-            run_periodically(self._standings.refresh_when_due, 0),
+            run_periodically(self._refresh_standings, 0),
         )
 
     async def close(self) -> None:
@@ -581,6 +581,9 @@ class LedgerWriter:
         self._suspects = self._ring.find_suspects(snapshot, get_monotonic_s())
         if self._suspects:
             self._wakeup.set()
+
+    async def _refresh_standings(self) -> None:
+        await self._standings.refresh_when_due(self._ring.writer_count)
 
     async def _update_overview(self) -> None:
         if self._ring.is_first:

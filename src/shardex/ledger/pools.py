@@ -34,6 +34,11 @@ class PoolTable(Struct, frozen=True, array_like=True):
     limits: dict[str, int] = {}  # By account ID, as is the next field.
     closed_generations: dict[str, int] = {}  # Of the first table without the pool, until it has returned.
 
+    def has_same_pools(self, other: "PoolTable") -> bool:
+        """Return whether only the sequences of the same writers differ."""
+        is_same = self.limits == other.limits and self.closed_generations == other.closed_generations
+        return is_same and self.sequences.keys() == other.sequences.keys()
+
 
 def update_pools(
     table: PoolTable,
