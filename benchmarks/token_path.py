@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import gc
 import json
+import math
 import multiprocessing
 import random
 import ssl
@@ -24,8 +25,10 @@ import aiohttp
 import uvloop
 
 from shardex.cli.node_main import GATEWAY_GC_THRESHOLD
+from shardex.gateway.frontend.access import KEY_CONFIRMATION_INTERVAL_S
 from shardex.gateway.streams import ticks
 from shardex.ledger.records import RequestRecord
+from shardex.tasks import run_periodically
 from tests.api import harness
 
 PROMPT_TOKEN_COUNT = 1155
@@ -89,6 +92,7 @@ async def measure_cpu_ms(directory, options):
     (certificate_path := directory / "api.pem").write_bytes(harness.create_certificate_pem())
     model, settings = harness.pack_standin(directory / "model"), {"api_certificate_file": str(certificate_path)}
     ticks.TICK_PER_STREAM_S *= options.gateways
+    ticks.BUSY_CPU_SHARE = 0 if options.busy else math.inf
     ticks.MAX_UNPACED_STREAM_COUNT /= options.gateways
     async with harness.open_registry(directory, model) as registry, contextlib.AsyncExitStack() as resources:
         urls, group_count = [], max(1, GROUP_COUNT // options.gateways)
@@ -97,6 +101,8 @@ async def measure_cpu_ms(directory, options):
             gateway = await resources.enter_async_context(starting)
             await harness.register_scheduler(gateway, model.manifest)
             resources.callback(asyncio.create_task(gateway.engine.emit_tokens(options.interval_s)).cancel)
+            confirming = run_periodically(gateway.api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
+            resources.callback(asyncio.create_task(confirming).cancel)
             urls.append(gateway.url)
         await asyncio.sleep(2 + options.gateways / 2)  # For the tokenizers and the connections.
         started_cpu_s = time.process_time()
@@ -117,6 +123,7 @@ def main():
     parser.add_argument("--gateways", type=int, default=14)
     parser.add_argument("--interval-s", type=float, default=0.23, help="Between a stream's tokens.")
     parser.add_argument("--rounds", type=int, default=1, help="The requests of each client.")
+    parser.add_argument("--busy", action="store_true", help="Use the tick of a gateway with a busy event loop.")
     arguments = parser.parse_args()
     gc.freeze()
     gc.set_threshold(GATEWAY_GC_THRESHOLD)

@@ -1,6 +1,7 @@
 """What a busy scheduler writes to its front ends, and when."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -13,7 +14,7 @@ from tests.virtual_time import run_in_virtual_time
 
 @pytest.fixture(autouse=True)
 def align_ticks_to_virtual_time(monkeypatch):
-    monkeypatch.setattr(ticks, "time", SimpleNamespace(time=get_monotonic_s))
+    monkeypatch.setattr(ticks, "time", SimpleNamespace(time=get_monotonic_s, thread_time=float))
 
 
 async def create_outboxes(outbox_count, stream_count):
@@ -37,11 +38,11 @@ def test_tick_grows_with_the_streams(stream_count, expected_s):
 async def test_tokens_of_all_links_and_a_heartbeat_reply_leave_at_the_end_of_the_tick():
     sent, first, second = await create_outboxes(2, 500)
     await asyncio.sleep(0.1)
-    first.add_token(1, 10, b"a", False)
+    first.add_token(1, 10, b"a", math.inf)
     await asyncio.sleep(ticks.get_heartbeat_delay_s())
     first.add_reply(reply := messages.HeartbeatReply(1, True))
-    first.add_token(1, 11, b"b", False)
-    second.add_token(2, 20, b"c", False)
+    first.add_token(1, 11, b"b", math.inf)
+    second.add_token(2, 20, b"c", math.inf)
     await asyncio.sleep(1)
     expected = [reply, messages.Tokens([1], [[10, 11]], [b"b"]), messages.Tokens([2], [[20]], [b"c"])]
     assert sent == [(0.5, message) for message in expected]
@@ -60,9 +61,9 @@ async def test_heartbeat_from_a_wrong_clock_does_not_wait_for_a_whole_tick():
 async def test_urgent_token_and_other_messages_follow_the_waiting_tokens_of_their_stream():
     sent, outbox = await create_outboxes(1, 500)
     await asyncio.sleep(0.1)
-    for stream_id in (1, 2, 3):
-        outbox.add_token(stream_id, 10, b"a", False)
-    outbox.add_token(1, 11, b"b", True)
+    for stream_id, spare_s in (1, math.inf), (2, -0.1), (3, 0.7):
+        outbox.add_token(stream_id, 10, b"a", spare_s)
+    outbox.add_token(1, 11, b"b", 0.6)
     outbox.send(end := messages.EndOutput(2, True))
     await asyncio.sleep(1)
     assert sent == [
@@ -71,3 +72,14 @@ async def test_urgent_token_and_other_messages_follow_the_waiting_tokens_of_thei
         (0.1, end),
         (0.5, messages.Tokens([3], [[10]], [b"a"])),
     ]
+
+
+@pytest.mark.parametrize(("cpu_share", "expected_s"), [(0.3, 2.5), (0.4, 3.0)])
+@run_in_virtual_time
+async def test_busy_event_loop_doubles_the_tick(cpu_share, expected_s):
+    ticks.time.thread_time = lambda: cpu_share * get_monotonic_s()
+    sent, outbox = await create_outboxes(1, 500)
+    await asyncio.sleep(2.1)
+    outbox.add_token(1, 10, b"a", math.inf)
+    await asyncio.sleep(1)
+    assert [time_s for time_s, _ in sent] == [expected_s]

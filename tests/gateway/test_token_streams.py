@@ -323,7 +323,7 @@ def shorten_flush_timeout(monkeypatch):
 
 @pytest.fixture(autouse=True)
 def align_ticks_to_virtual_time(monkeypatch):
-    monkeypatch.setattr("shardex.gateway.streams.ticks.time", SimpleNamespace(time=get_monotonic_s))
+    monkeypatch.setattr("shardex.gateway.streams.ticks.time", SimpleNamespace(time=get_monotonic_s, thread_time=float))
 
 
 async def simulate_streams(seed, max_outage_s):

@@ -72,7 +72,7 @@ class OutputSink(Protocol):
     """Receives a generation's tokens, and counts those that the front end wrote to the client's socket."""
 
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
-    is_urgent: bool  # Set by the engine: the next token would miss its deadline if it waited for a tick.
+    spare_s: float  # Set by the engine: how long before its deadline the next token is added.
     sent_count: int
     released_count: int  # The tokens whose text is written or queued, before the first of a tool call.
     output_count: int  # Of a buffered output, once `is_ready` is set. It omits the tokens after a stop string.

@@ -1,8 +1,9 @@
 """When gateways write to one another. A socket write costs far more than a token, so a busy gateway collects them.
 
 - A **tick** grows with a gateway's open streams. An idle gateway has none, and sends at once.
-- A first token never waits, and neither does one that is within MAX_URGENT_SPARE_S of its deadline.
-- Ticks are MAX_TICK_S divided by a power of two, and end at its multiples in Unix time. So a front end receives the
+- It is twice as long while the event loop takes over BUSY_CPU_SHARE of a core, where the alternative is to refuse.
+- A first token never waits, and neither does one that the wait would make late.
+- Ticks are MAX_TICK_S times a power of two, and end at its multiples in Unix time. So a front end receives the
   tokens of all its schedulers together, and wakes once for them. A wrong clock only loses that gain.
 - Heartbeats leave HEARTBEAT_LEAD_S before the end of a tick. They carry the acknowledgements, and their replies share
   the tick's write. A busy link therefore has one write per tick in each direction. See journal/gateway-cpu.md.
@@ -19,7 +20,10 @@ from shardex.gateway.streams.messages import HEARTBEAT_INTERVAL_S
 MAX_UNPACED_STREAM_COUNT = 16
 TICK_PER_STREAM_S = 0.001
 MAX_TICK_S = HEARTBEAT_INTERVAL_S
-MAX_URGENT_SPARE_S = MAX_TICK_S + 0.25  # With the time from the scheduler to the client.
+MAX_BUSY_TICK_S = 2 * MAX_TICK_S
+BUSY_CPU_SHARE = 0.35
+CPU_WINDOW_S = 2.0
+DELIVERY_TIME_S = 0.25  # From the end of a tick to the client, with the waits for two busy event loops.
 HEARTBEAT_LEAD_S = 0.125
 MAX_REPLY_DELAY_S = 0.25  # Of a heartbeat's reply. It must arrive before the next heartbeat is due.
 
@@ -46,12 +50,15 @@ class Ticker:
         self._callbacks: list[Callable[[], None]] = []
         self._ends_at_s = 0.0  # On the event loop's clock.
         self._loop = asyncio.get_running_loop()
+        self._is_busy = False
+        self._measured_at_s, self._cpu_time_s = self._loop.time(), time.thread_time()
 
     def add_callback(self, callback: Callable[[], None]) -> None:
         """Call `callback` once, at the end of the tick."""
         if not self._callbacks:
             if tick_s := compute_tick_s(self._count_streams()):
-                delay_s = get_tick_delay_s(tick_s, time.time())
+                self._measure_load()
+                delay_s = get_tick_delay_s(2 * tick_s if self._is_busy else tick_s, time.time())
                 self._ends_at_s = self._loop.time() + delay_s
                 self._loop.call_later(delay_s, self._end_tick)
             else:
@@ -60,7 +67,13 @@ class Ticker:
 
     def get_remaining_s(self) -> float:
         """Return how long the latest callback waits."""
-        return self._ends_at_s - self._loop.time()
+        return max(0.0, self._ends_at_s - self._loop.time())
+
+    def _measure_load(self) -> None:
+        if (elapsed_s := self._loop.time() - self._measured_at_s) >= CPU_WINDOW_S:
+            cpu_time_s = time.thread_time()
+            self._is_busy = cpu_time_s - self._cpu_time_s > BUSY_CPU_SHARE * elapsed_s
+            self._measured_at_s, self._cpu_time_s = self._measured_at_s + elapsed_s, cpu_time_s
 
     def _end_tick(self) -> None:
         callbacks, self._callbacks = self._callbacks, []

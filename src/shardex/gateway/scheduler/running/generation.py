@@ -35,7 +35,6 @@ from shardex.gateway.scheduler.running.policy import (
     RequestPolicy,
     RequestState,
 )
-from shardex.gateway.streams.ticks import MAX_URGENT_SPARE_S
 from shardex.ledger.records import RequestRecord
 from shardex.model.job_layout import BlockLayout
 from shardex.model.selection import SelectedToken, Selection
@@ -356,8 +355,7 @@ class Generation:
             self._record_first_token_time()
             self._sink.start_attempt(attempt.ticket)
         job = self._job  # It has counted this token, so its deadline is that of the next.
-        spare_s = job.get_deadline_s() - job.costs.token_interval_s - job.network_s - get_monotonic_s()
-        self._sink.is_urgent = 0 < spare_s < MAX_URGENT_SPARE_S
+        self._sink.spare_s = job.get_deadline_s() - job.costs.token_interval_s - job.network_s - get_monotonic_s()
         return self._sink.add_token(token_id, attempt.edge_digests)
 
     def _record_first_token_time(self) -> None:

@@ -85,11 +85,11 @@ class Hold:
     def is_attachable(self) -> bool:
         return self.machine.accepts_event(Event.ATTACH) and self._attachment_count < MAX_ATTACHMENT_COUNT
 
-    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None:
+    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, spare_s: float) -> None:
         self._token_ids.append(token_id)
         self._edge_digests = edge_digests
         if self._receiver:
-            self._receiver.add_token(stream_id, token_id, edge_digests, is_urgent)
+            self._receiver.add_token(stream_id, token_id, edge_digests, spare_s)
 
     def send(self, message: messages.StreamMessage) -> bool:
         if isinstance(message, messages.StreamResult | messages.StreamRecorded):

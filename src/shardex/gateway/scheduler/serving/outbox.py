@@ -2,7 +2,9 @@
 
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.messages import Channel
-from shardex.gateway.streams.ticks import MAX_REPLY_DELAY_S, Ticker
+from shardex.gateway.streams.ticks import DELIVERY_TIME_S, MAX_BUSY_TICK_S, MAX_REPLY_DELAY_S, Ticker
+
+_MAX_URGENT_SPARE_S = MAX_BUSY_TICK_S + DELIVERY_TIME_S  # It saves reading the clock for most tokens.
 
 
 class TickOutbox:
@@ -16,16 +18,16 @@ class TickOutbox:
         self._pending_reply: messages.HeartbeatReply | None = None
         self._is_flush_due = False
 
-    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None:
+    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, spare_s: float) -> None:
         self._pending_digests[stream_id] = edge_digests
         if token_ids := self._pending_tokens.get(stream_id):
             token_ids.append(token_id)
         else:
             self._pending_tokens[stream_id] = [token_id]
-        if is_urgent:
-            self._send_tokens(stream_id)
-        elif not self._is_flush_due:
+        if not self._is_flush_due:
             self._schedule_flush()
+        if 0 <= spare_s < _MAX_URGENT_SPARE_S and spare_s < self._ticker.get_remaining_s() + DELIVERY_TIME_S:
+            self._send_tokens(stream_id)
 
     def add_reply(self, reply: messages.HeartbeatReply) -> None:
         if not self._is_flush_due:

@@ -8,6 +8,7 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import Callable
 from typing import Protocol
 
@@ -24,7 +25,8 @@ _PROGRESS_QUERY_ID = 0
 
 
 class Outbox(Protocol):
-    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, is_urgent: bool) -> None: ...
+    def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, spare_s: float) -> None:
+        """`spare_s` is the time until the token's deadline. If it is 0, the token is sent at once."""
 
     def send(self, message: messages.StreamMessage) -> bool:
         """Send `message` after its stream's tokens. Return False if it certainly does not arrive."""
@@ -38,7 +40,7 @@ class MessageSink:
         self.machine = StateMachine(SCHEDULER_TRANSITIONS, SchedulerState.GENERATING)
         self.stream_id = opening.stream_id
         self.is_buffered = opening.is_buffered
-        self.is_urgent = False
+        self.spare_s = math.inf
         self.sent_count = self.released_count = self.output_count = 0
         self.has_convicted_tokens: Callable[[], bool] | None = None
         self.is_ready = asyncio.Event() if self.is_buffered else None
@@ -93,8 +95,8 @@ class MessageSink:
         if self.selected_tokens is not None and not self.is_buffered:
             position = self._prompt_token_count + self._token_count
             self._outbox.send(messages.SelectedTokens(self.stream_id, {position: self.selected_tokens[position]}))
-        is_urgent, self._has_sent_tokens = self.is_urgent or not self._has_sent_tokens, True
-        self._outbox.add_token(self.stream_id, token_id, b"" if self.is_buffered else edge_digests, is_urgent)
+        spare_s, self._has_sent_tokens = self.spare_s if self._has_sent_tokens else 0.0, True
+        self._outbox.add_token(self.stream_id, token_id, b"" if self.is_buffered else edge_digests, spare_s)
         self._token_count += 1
         if self._token_count - self._written_count >= MAX_UNSENT_TOKEN_COUNT and not self.is_buffered:
             self.abort(UnavailableError(f"the client has not read the last {MAX_UNSENT_TOKEN_COUNT} tokens"))
