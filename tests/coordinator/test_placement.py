@@ -424,6 +424,15 @@ def test_large_co_op_spreads_its_demand_over_all_gateways():
     assert {count for name in simulation.block_costs for count in simulation.count_chains(name)} <= {1, 2, 3, 4, 5}
 
 
+def test_many_new_members_wait_until_all_models_are_published():
+    simulation = Simulation([4] * 6, 1200)
+    block_costs = list(simulation.block_costs.items())
+    for count in range(7):
+        simulation.block_costs = dict(block_costs[:count])
+        simulation.run_for(4)
+    assert (simulation.run_for(20).get_min_holder_count(), simulation.move_count) == (50, 0)
+
+
 def test_partitions_of_a_model_are_at_two_sites():
     simulation = Simulation([4], 32, gateway_count=5)
     simulation.sites = dict(zip(simulation.gateway_ids, "aaaab", strict=True))

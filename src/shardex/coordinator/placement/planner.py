@@ -29,6 +29,9 @@ from shardex.registry.records import BlockId, MemberRecord, PartitionRecord
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
 ARRIVAL_PAUSE_S = 1.0
 MAX_DEFERRAL_S = 30.0
+# Many new members wait while models keep being published, or the first model would get them all.
+PUBLICATION_PAUSE_S = 10.0
+MAX_EARLY_MEMBER_COUNT = 500
 # While more holders load their blocks, partitions are still being divided, which would separate them from standbys.
 MAX_LOADING_SHARE_FOR_STANDBYS = 0.06
 MAX_LOADING_COUNT_FOR_STANDBYS = 100  # The greater of the two applies.
@@ -77,14 +80,21 @@ class Planner:
         self._demand: dict[str, float] = {}
         self._replaced_counts: dict[BlockId | None, int] = {}
         self._schedulers: dict[str, tuple[str, float]] = {}  # By partition ID, with the time of its latest move.
+        self._published_at_s = -math.inf
         self._planned_at_s = self._repaired_at_s = self._started_at_s = now_s
 
     def plan_round(self, state: PlacementInput, now_s: float) -> PlacementChanges:
         present_ids = (member_id for member_id in state.present_ids if member_id not in state.suspended_ids)
         self._presence.observe(state.records, present_ids, now_s)
         state = state._replace(failing_ids=self._select_replaced_ids(state))
+        if self._planned_at_s > self._started_at_s and state.block_costs.keys() - self._demand.keys():
+            self._published_at_s = now_s
         models = self._update_demand(state, now_s)
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
+        if now_s < self._published_at_s + PUBLICATION_PAUSE_S:
+            placed_members = [member for member in members if member.record.partition_id]
+            if len(members) - len(placed_members) > max(MAX_EARLY_MEMBER_COUNT, len(placed_members)):
+                members = placed_members
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
         partitions = state.partitions
         if state.gateway_ids:
