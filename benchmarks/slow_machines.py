@@ -36,8 +36,8 @@ from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import JobProgress, OpenLink, Ping
 from shardex.errors import UnavailableError
 from shardex.gateway.frontend.continuation import RETRY_DELAY_S
-from shardex.gateway.frontend.dispatch import rank_schedulers
-from shardex.gateway.frontend.weights import compute_weights
+from shardex.gateway.frontend.dispatch import MAX_TRY_COUNT, rank_schedulers
+from shardex.gateway.frontend.weights import SchedulerLoad, compute_weights
 from shardex.gateway.request import Continuation, GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import HOP_OVERHEAD_S, CostModel, Deadlines
@@ -349,10 +349,10 @@ class World:
             token_ids.append(0)
 
         while True:
-            step_shares = collections.defaultdict(float, self.admission.planner.step_shares)
+            step_shares = self.admission.planner.step_shares
             chain_counts = {model.manifest.manifest_id: 1 for model in self.models}
-            weights = compute_weights(chain_counts, {key: step_shares[key] for key in chain_counts})
-            for model in (self.models[int(key)] for key in rank_schedulers(weights, None)):
+            weights = compute_weights(chain_counts, {key: SchedulerLoad(step_shares.get(key)) for key in chain_counts})
+            for model in (self.models[int(key)] for key in rank_schedulers(weights, None)[:MAX_TRY_COUNT]):
                 arguments = model.manifest, [0] * arrival.prompt_tokens, arrival.output_tokens, Sampling()
                 continuation = Continuation("", token_ids, 0, 0, []) if token_ids else None
                 request = GenerationRequest(

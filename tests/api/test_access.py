@@ -205,6 +205,16 @@ def test_account_that_fills_model_is_held_to_its_share(monkeypatch):
     fair_share.acquire("model", "heavy")
 
 
+def test_refusal_among_many_accounts_holds_only_a_large_one():
+    fair_share = FairShare()
+    for account_id in ["busy"] * 15 + ["large"] * 40 + list(map(str, range(45))):
+        fair_share.acquire("model", account_id)
+    fair_share.release("model", "0", is_refused=True)
+    fair_share.acquire("model", "busy")
+    with pytest.raises(OverloadedError, match="share of 33"):
+        fair_share.acquire("model", "large")
+
+
 async def test_shared_query_is_shared_but_never_stale():
     run_count = 0
     may_finish = asyncio.Event()

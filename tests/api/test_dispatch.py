@@ -11,7 +11,7 @@ import aiohttp
 import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.errors import InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
+from shardex.errors import InsufficientCreditError, InvalidInputError, NoRouteError, OverloadedError, UnavailableError
 from shardex.gateway.frontend.certificate import load_api_certificate
 from shardex.gateway.frontend.dispatch import rank_schedulers
 from shardex.gateway.request import OversizedRequestError
@@ -130,7 +130,6 @@ async def test_request_gets_429_only_if_every_scheduler_is_full(schedulers):
         each.engine.scripts = [[OverloadedError("full")]] * 2
     await send_request(schedulers[0])
     assert len(schedulers[2].engine.requests) == 1
-    schedulers[0].api._completions._dispatcher._full_until_s.clear()
     schedulers[2].engine.scripts = [[UnavailableError("no chain")]]
     counts = [len(each.engine.requests) for each in schedulers]
     with pytest.raises(ApiError, match="HTTP 429"):
@@ -148,14 +147,46 @@ async def test_gateway_with_only_standbys_serves_a_lost_model_but_no_overload(ga
 
 
 async def test_overload_reaches_few_schedulers(monkeypatch, schedulers):
-    monkeypatch.setattr("shardex.gateway.frontend.dispatch.FULL_MEMORY_S", 3600)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.RETRIES_PER_S", 0)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.MAX_RETRY_BUDGET", 2)
     for each in schedulers:
         each.engine.scripts = [[OverloadedError("full")]] * 5
-        each.api._scheduler._fair_share = mock.Mock()
     for _ in range(5):
         with pytest.raises(ApiError, match="HTTP 429"):
             await send_request(schedulers[0])
-    assert sum(len(each.engine.requests) for each in schedulers) == 3 + 4 * 2
+    assert sum(len(each.engine.requests) for each in schedulers) == 3 + 1 + 2 + 1 + 2
+
+
+async def test_request_tries_a_bounded_number_of_schedulers(monkeypatch, schedulers):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.MAX_TRY_COUNT", 2)
+    for each in schedulers:
+        each.engine.scripts = [[OverloadedError("full")]]
+    with pytest.raises(ApiError, match="HTTP 429"):
+        await send_request(schedulers[0])
+    assert sum(len(each.engine.requests) for each in schedulers) == 2
+
+
+async def test_one_moving_partition_does_not_hold_a_request_for_a_full_model(schedulers):
+    for each in schedulers:
+        each.engine.scripts = [[OverloadedError("full")]]
+    schedulers[1].engine.is_moving = True
+    with pytest.raises(ApiError, match="HTTP 429"):
+        await send_request(schedulers[0])
+
+
+async def test_request_outwaits_a_brief_silence_of_all_members(schedulers):
+    for each in schedulers:
+        each.engine.scripts = [[NoRouteError("no reachable member")]] * 2
+    await send_request(schedulers[0])
+
+
+async def test_heartbeat_reports_the_share_of_refused_requests(gateway, remote, packed_model):
+    remote.engine.scripts = [[UnavailableError("no chain")]]
+    with pytest.raises(ApiError, match="HTTP 503"):
+        await send_request(gateway)
+    link = await wait_for_link(gateway, remote)
+    link.send_heartbeat()
+    await wait_until(lambda: 0 < link.get_load(packed_model.manifest.manifest_id).refusal_share < 0.5)
 
 
 async def test_turns_of_a_conversation_reach_one_scheduler_through_any_gateway(schedulers):
@@ -389,12 +420,14 @@ def test_gateway_off_loopback_needs_a_certificate_or_plain_http(tmp_path, settin
 
 
 async def test_requests_leave_a_scheduler_whose_steps_are_slow(schedulers, packed_model):
-    frontend, slow, fast = schedulers
+    frontend, slow, _ = schedulers
     step_shares = {packed_model.manifest.manifest_id: 2.0}
-    frontend.engine.admission.planner.step_shares = slow.engine.admission.planner.step_shares = step_shares
+    slow.engine.admission.planner.step_shares = step_shares
+    frontend.engine.admission.planner.step_shares = dict.fromkeys(step_shares, 0.1)
+    frontend.engine.has_chain = False
     link = frontend.api._completions._dispatcher._links.get_link(slow.node.node_id)
     link.send_heartbeat()
-    await wait_until(lambda: link.get_step_share(packed_model.manifest.manifest_id))
+    await wait_until(lambda: link.get_load(packed_model.manifest.manifest_id).step_share)
     for _ in range(40):
         await send_request(frontend)
-    assert len(fast.engine.requests) > 30
+    assert len(slow.engine.requests) < 5

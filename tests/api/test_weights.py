@@ -4,7 +4,13 @@ import random
 
 import pytest
 
-from shardex.gateway.frontend.weights import STREAMS_PER_LINK, compute_weights, draw_first_scheduler, is_kept
+from shardex.gateway.frontend.weights import (
+    STREAMS_PER_LINK,
+    SchedulerLoad,
+    compute_weights,
+    draw_first_scheduler,
+    is_kept,
+)
 
 CHAIN_COUNTS = {"a": 1, "b": 2, "c": 1, "d": 0}
 
@@ -14,14 +20,27 @@ def _seed_draws():
     random.seed(0)
 
 
+def compute_step_weights(*step_shares):
+    return compute_weights(CHAIN_COUNTS, dict(zip(CHAIN_COUNTS, map(SchedulerLoad, step_shares), strict=True)))
+
+
 def test_weight_follows_the_chains_and_falls_with_the_step_time():
-    weights = compute_weights(CHAIN_COUNTS, {"a": 0.5, "b": 0.5, "c": 0.7, "d": 0.5})
-    assert weights == pytest.approx({"a": 1, "b": 2, "c": 1 / math.e, "d": 0})
-    assert compute_weights(CHAIN_COUNTS, {"a": 0.0, "b": 0.0, "c": 1e9, "d": 0.0})["c"] > 0
+    assert compute_step_weights(0.5, 0.5, 0.7, 0.5) == pytest.approx({"a": 1, "b": 2, "c": 1 / math.e, "d": 0})
+    assert compute_step_weights(0.0, 0.0, 1e9, 0.0)["c"] > 0
+
+
+@pytest.mark.parametrize("step_share", [None, 0.0])
+def test_unused_or_fast_chain_does_not_attract_all_requests(step_share):
+    assert 1 <= compute_step_weights(step_share, 0.9, 0.9, 0.9)["a"] < 2
+
+
+def test_scheduler_that_refuses_gets_few_first_tries():
+    weights = compute_weights({"a": 1, "b": 1}, {"a": SchedulerLoad(None, 0.9), "b": SchedulerLoad(0.9)})
+    assert 0 < weights["a"] < 0.05 * weights["b"]
 
 
 def test_only_a_slow_scheduler_gives_its_own_clients_away():
-    weights = compute_weights(CHAIN_COUNTS, {"a": 0.3, "b": 0.3, "c": 0.9, "d": 0.3})
+    weights = compute_step_weights(0.3, 0.3, 0.9, 0.3)
     assert all(is_kept("a", weights, CHAIN_COUNTS) for _ in range(1000))
     assert 30 < sum(is_kept("c", weights, CHAIN_COUNTS) for _ in range(1000)) < 100
 

@@ -29,6 +29,7 @@ class Ownership:
         self._scheduler_ids: dict[str, str] = {}  # By member ID.
         self._member_ids = collections.defaultdict[str, set[str]](set)  # By partition ID.
         self._partition_ids = collections.defaultdict[str, set[str]](set)  # By manifest ID.
+        self._partition_counts = collections.Counter[tuple[str, str]]()  # By manifest ID and scheduler ID.
         self._admitted_ids = collections.defaultdict[BlockId, set[str]](set)
         self._listeners: list[Callable[[str, str], None]] = []
         members.add_listener(self._index_member)
@@ -65,6 +66,9 @@ class Ownership:
             each for key, row in rows.items() if row.scheduler_id == scheduler_id for each in self.get_member_ids(key)
         ]
 
+    def has_partition(self, manifest_id: str, scheduler_id: str) -> bool:
+        return self._partition_counts[manifest_id, scheduler_id] > 0
+
     def map_schedulers(self, manifest_id: str) -> dict[str, str]:
         """Return the scheduler ID of each partition of a model, by partition ID."""
         return {key: self._indexed_partitions[key].scheduler_id for key in self._partition_ids.get(manifest_id, ())}
@@ -84,9 +88,11 @@ class Ownership:
     def _index_partition(self, partition_id: str, partition: PartitionRecord | None) -> None:
         if previous := self._indexed_partitions.pop(partition_id, None):
             _discard_id(self._partition_ids, previous.manifest_id, partition_id)
+            self._partition_counts[previous.manifest_id, previous.scheduler_id] -= 1
         if partition:
             self._indexed_partitions[partition_id] = partition
             self._partition_ids[partition.manifest_id].add(partition_id)
+            self._partition_counts[partition.manifest_id, partition.scheduler_id] += 1
         for member_id in self.get_member_ids(partition_id):
             self._set_scheduler(member_id, partition)
 

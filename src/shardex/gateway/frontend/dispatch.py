@@ -3,7 +3,8 @@
 - A request tries its model's schedulers in a random order, by their `weights`. Where a prefix is worth reusing, the
   order depends only on their chains, the account, the model and the prompt's start, so every gateway finds the same.
 - Otherwise the schedulers at other sites come first, so that the loss of a site leaves one half of each stream alive.
-- A refusal precedes all output and costs nothing, so the next scheduler is tried.
+- A refusal precedes all output and costs nothing, so the next scheduler is tried: up to MAX_TRY_COUNT, and
+  within a budget, or an overload would multiply itself.
 - While a scheduler is unreachable or its partitions are moving, the request waits for up to TAKEOVER_TIMEOUT_S.
 """
 
@@ -19,7 +20,7 @@ import msgspec
 from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.errors import NoRouteError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.errors import classify_error
 from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters
 from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
@@ -32,11 +33,16 @@ from shardex.registry.coverage import Coverage
 from shardex.trust.identity import Role
 
 TAKEOVER_TIMEOUT_S = 10.0
+MEMBER_STALL_TIMEOUT_S = (
+    1.5  # A scheduler that is not the only one leaves the wait for silent members to the front end.
+)
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.5
-# Beyond this many schedulers, a request skips those that have just refused its model, or an overload would feed itself.
-ALWAYS_TRIED_COUNT = 2
-FULL_MEMORY_S = 0.25
+MAX_TRY_COUNT = 4  # Of reachable schedulers, before a request is refused or waits.
+# A refused retry spends 1 of a front end's budget. Each request adds to it, as does time.
+RETRIES_PER_REQUEST = 0.5
+RETRIES_PER_S = 5.0
+MAX_RETRY_BUDGET = 50.0
 PROMPT_START_LENGTH = 64  # Characters or token IDs. A later turn of any prompt that is worth reusing repeats them.
 _STATUS_ORDER = (429, 503)  # The client gets the refusal that a retry is the most likely to overcome.
 
@@ -73,13 +79,35 @@ def rank_schedulers(weights: Mapping[str, float], affinity_key: bytes | None) ->
     return sorted(weights, key=compute_cost)
 
 
+class RetryBudget:
+    """Bounds the refusals that retries add to an overload, each of which costs two gateways CPU time."""
+
+    def __init__(self) -> None:
+        self._balance, self._updated_at_s = MAX_RETRY_BUDGET, get_monotonic_s()
+
+    def add_request(self) -> None:
+        self._change_balance(RETRIES_PER_REQUEST)
+
+    def spend_retry(self) -> None:
+        self._change_balance(-1.0)
+
+    def is_empty(self) -> bool:
+        self._change_balance(0.0)
+        return self._balance < 1
+
+    def _change_balance(self, change: float) -> None:
+        previous_s, self._updated_at_s = self._updated_at_s, get_monotonic_s()
+        balance = self._balance + change + RETRIES_PER_S * (self._updated_at_s - previous_s)
+        self._balance = min(MAX_RETRY_BUDGET, max(-RETRIES_PER_S, balance))
+
+
 class Dispatcher:
     def __init__(self, node: Node, scheduler: LocalScheduler, coverage: Coverage, links: SchedulerLinks) -> None:
         self._node = node
         self._scheduler = scheduler
         self._coverage = coverage
         self._links = links
-        self._full_until_s: dict[tuple[str, str], float] = {}  # By scheduler ID and manifest ID.
+        self._retry_budget = RetryBudget()
         self._open_counts = collections.Counter[str]()  # The requests that a scheduler has, by manifest ID.
         node.registry.services.add_listener(self._update_gateway_ids)
         self._update_gateway_ids()
@@ -99,31 +127,38 @@ class Dispatcher:
         refusals: dict[tuple[str, int], Refusal] = {}
         deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S
 
+        has_tried, stall_end_s = False, get_monotonic_s() + MEMBER_STALL_TIMEOUT_S
+        self._retry_budget.add_request()
+
         while True:
-            candidates = self._list_candidates(manifest, affinity_key, is_held)
-            for index, key in enumerate(candidates):
-                full_key = key[0], manifest.manifest_id
-                is_full = index >= ALWAYS_TRIED_COUNT and get_monotonic_s() < self._full_until_s.get(full_key, 0.0)
+            candidates, try_count = self._list_candidates(manifest, affinity_key, is_held), 0
+            for key in candidates:
                 if key in refusals and not refusals[key].is_temporary:
                     continue
-                if is_full and key not in refusals:
-                    refusals[key] = Refusal(OverloadedError("the model is full"), is_temporary=False)
-                    continue
+                if is_reachable := self._links.get_link(key[0]).is_reachable():
+                    if try_count == MAX_TRY_COUNT or (has_tried and self._retry_budget.is_empty()):
+                        break
+                    try_count += 1
                 result = await self._try_scheduler(key[0], manifest.manifest_id, serve)
                 if not isinstance(result, Refusal):
                     return result
+                if isinstance(result.error, NoRouteError) and len(candidates) > 1 and get_monotonic_s() < stall_end_s:
+                    result = result._replace(is_temporary=True)
                 refusals[key] = result
-                if isinstance(result.error, OverloadedError):
-                    self._full_until_s[full_key] = get_monotonic_s() + FULL_MEMORY_S
+                if is_reachable and has_tried:
+                    self._retry_budget.spend_retry()
+                has_tried |= is_reachable
             deadline_s = min(deadline_s, get_monotonic_s() + TAKEOVER_TIMEOUT_S)
-            if get_monotonic_s() >= deadline_s or not any(refusals[key].is_temporary for key in candidates):
+            # The refusals of former schedulers count only until a present one has been tried.
+            current = [refusals[key] for key in candidates if key in refusals] or list(refusals.values())
+            if get_monotonic_s() >= deadline_s or not (candidates and _should_wait(current)):
                 break
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
             self.require_running(manifest)
         if not candidates:  # The scheduler validates the request, and names the cause.
             return await serve(self._links.get_link(own_id))
-        refusal = min(map(refusals.__getitem__, candidates), key=_rank_refusal)
+        refusal = min(current, key=_rank_refusal)
         is_full = isinstance(refusal.error, OverloadedError)
         if not is_full and own_id not in dict(candidates) and self._scheduler.is_servable(manifest.manifest_id):
             return await serve(
@@ -149,8 +184,8 @@ class Dispatcher:
         counts, own_id, manifest_id = self._coverage.count_chains(manifest), self._node.node_id, manifest.manifest_id
         if affinity_key or len(counts) < 2:
             return [(each, counts[each]) for each in rank_schedulers(counts, affinity_key)]
-        step_shares = {each: self._links.get_link(each).get_step_share(manifest_id) for each in counts}
-        weights, own_site = compute_weights(counts, step_shares), self._get_site(own_id)
+        loads = {each: self._links.get_link(each).get_load(manifest_id) for each in counts}
+        weights, own_site = compute_weights(counts, loads), self._get_site(own_id)
         ranks = {
             each: (not count, bool(own_site) and self._get_site(each) == own_site, is_held and each == own_id)
             for each, count in counts.items()
@@ -184,6 +219,12 @@ class Dispatcher:
             return Refusal(error.with_traceback(None), is_temporary)
         finally:
             self._open_counts[manifest_id] -= 1
+
+
+def _should_wait(refusals: list[Refusal]) -> bool:
+    """Among many schedulers some are always moving, which is no reason to wait for a model that is full."""
+    full_count = sum(isinstance(each.error, OverloadedError) and not each.is_temporary for each in refusals)
+    return sum(each.is_temporary for each in refusals) >= max(1, full_count)
 
 
 def _rank_refusal(refusal: Refusal) -> int:

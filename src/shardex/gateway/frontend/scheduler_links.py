@@ -22,6 +22,7 @@ from shardex.errors import OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
+from shardex.gateway.frontend.weights import SchedulerLoad
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
@@ -65,7 +66,7 @@ class SchedulerLink:
         self._heartbeat_time_s: float | None = None  # When the unanswered heartbeat was sent.
         self._lease_expiry_s = math.inf if is_local else -math.inf
         self._is_accepting = True
-        self._step_shares: dict[str, float] = {}  # As of the latest heartbeat.
+        self._load_shares: tuple[dict[str, float], dict[str, float]] = {}, {}  # As of the latest heartbeat.
         self._unacknowledged: dict[int, ChoiceSink] = {}  # By stream ID.
         self._is_acknowledgement_due = False
         self._stop_error: UnavailableError | None = None
@@ -82,8 +83,9 @@ class SchedulerLink:
         is_connected = self._channel is not None and not self._channel.is_closed
         return is_connected and self._silent_count < SUSPECT_HEARTBEAT_COUNT
 
-    def get_step_share(self, manifest_id: str) -> float:
-        return (self._scheduler.get_step_shares() if self.is_local else self._step_shares).get(manifest_id, 0.0)
+    def get_load(self, manifest_id: str) -> SchedulerLoad:
+        step_shares, refusal_shares = self._scheduler.get_load_shares() if self.is_local else self._load_shares
+        return SchedulerLoad(step_shares.get(manifest_id), refusal_shares.get(manifest_id, 0.0))
 
     def require_reachable(self, is_attaching: bool = False) -> None:
         """A scheduler that accepts no new stream still has its holds."""
@@ -236,7 +238,7 @@ class SchedulerLink:
             return
         self._renew_lease(self._heartbeat_time_s)
         self._heartbeat_time_s, self._is_accepting = None, reply.is_accepting
-        self._step_shares = reply.step_shares
+        self._load_shares = reply.step_shares, reply.refusal_shares
         while self.unconfirmed_closes and self.unconfirmed_closes[0][0] < reply.sequence:
             self.unconfirmed_closes.popleft()
 

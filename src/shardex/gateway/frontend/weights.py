@@ -1,7 +1,8 @@
 """How a front end divides a model's requests among its schedulers. No I/O and no clock.
 
 - A scheduler's weight is its chains, and falls with their token times. These include the members' work, their
-  machines' delays and the scheduler's event loop, so requests leave each of those before it has to refuse.
+  machines' delays and the scheduler's event loop, so requests leave each of those before it has to refuse. It also
+  falls with the share of requests that the scheduler does refuse.
 - A link costs the same writes whatever it carries. So the schedulers are laid along a circle by weight, and each front
   end draws its first choice from an arc of its own. Together, equal front ends cover the circle evenly.
 """
@@ -10,20 +11,33 @@ import bisect
 import itertools
 import math
 import random
+import statistics
 from collections.abc import Mapping
+from typing import NamedTuple
 
 SHARE_SCALE = 0.2  # A chain that needs so much more of its deadlines gets 1/e as many requests.
 STREAMS_PER_LINK = 16  # A front end with more widens its arc.
+# Every front end acts on the same reports, which may be seconds old, so the fastest chain gains little.
+_MIN_EXPONENT = -0.5
 _MAX_EXPONENT = 5.0  # The slowest chain still gets a few requests, which measure it.
+_REFUSAL_EXPONENT = 4.0  # Added for a scheduler that refuses everything.
 
 
-def compute_weights(chain_counts: Mapping[str, int], step_shares: Mapping[str, float]) -> dict[str, float]:
-    """Both arguments are by scheduler ID; see `LocalScheduler.get_step_shares`."""
-    min_share = min(step_shares.values(), default=0.0)
-    return {
-        key: count * math.exp(-min(_MAX_EXPONENT, (step_shares[key] - min_share) / SHARE_SCALE))
-        for key, count in chain_counts.items()
-    }
+class SchedulerLoad(NamedTuple):
+    """One model's entries in a `HeartbeatReply`."""
+
+    step_share: float | None  # None if no chain is in use, which then counts as a typical one.
+    refusal_share: float = 0.0
+
+
+def compute_weights(chain_counts: Mapping[str, int], loads: Mapping[str, SchedulerLoad]) -> dict[str, float]:
+    """Both arguments are by scheduler ID."""
+    median_share = statistics.median_low([share for share, _ in loads.values() if share is not None] or [0.0])
+    weights = {}
+    for key, (step_share, refusal_share) in loads.items():
+        exponent = 0.0 if step_share is None else max(_MIN_EXPONENT, (step_share - median_share) / SHARE_SCALE)
+        weights[key] = chain_counts[key] * math.exp(-min(_MAX_EXPONENT, exponent + _REFUSAL_EXPONENT * refusal_share))
+    return weights
 
 
 def is_kept(own_id: str, weights: Mapping[str, float], chain_counts: Mapping[str, int]) -> bool:

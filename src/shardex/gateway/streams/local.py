@@ -68,8 +68,8 @@ class LocalScheduler(Protocol):
     def get_context_length(self, manifest: VerifiedManifest) -> int:
         """Return the most tokens that the co-op's members can hold, and its replicas can check."""
 
-    def get_step_shares(self) -> dict[str, float]:
-        """Return, by the manifest ID of each model in use, the deadline shares of a step and a prompt, added up."""
+    def get_load_shares(self) -> tuple[dict[str, float], dict[str, float]]:
+        """Return the `step_shares` and the `refusal_shares` of a `HeartbeatReply`."""
 
     def get_recovery_s(self) -> float:
         """Return for how much longer this process recovers from a pause."""

@@ -238,7 +238,9 @@ class StreamAttached(StreamMessage):
 class HeartbeatReply(Message):
     sequence: int
     is_accepting: bool
-    step_shares: dict[str, float] = field(default_factory=dict)  # See `LocalScheduler.get_step_shares`.
+    # By manifest ID: how much of their deadlines a step and a prompt take together, on each model's best chain in use.
+    step_shares: dict[str, float] = field(default_factory=dict)
+    refusal_shares: dict[str, float] = field(default_factory=dict)  # Of each model's recent requests.
 
 
 FrontendMessage = (

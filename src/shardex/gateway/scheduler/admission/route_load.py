@@ -35,6 +35,7 @@ FILLED_JOB_COUNT = MAX_LAG_JOB_COUNT // 2  # The audit window keeps room for a f
 # A stream waits for another frame once in this many tokens, since one with a relayed edge falls behind it every time.
 _HOLD_TOKEN_COUNT = 50
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
+_MAX_FLOODING_COUNT = 2  # The prompts of more accounts are no flood: nearly every request would count as the first.
 _MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
 _MIN_REMOTE_NETWORK_S = 0.002  # Beyond it, the members do not share the scheduler's cores.
 _LASTING_HALF_LIFE_S = 4.0  # A stream that a brief lull admits stays for a minute.
@@ -178,7 +179,8 @@ class RouteLoad:
 
         `shared_delay_s` delays the steps of all routes, so an unused one is no escape from it.
         """
-        is_first = all(each.account_id != job.account_id for each in self.prompts)
+        account_ids = {each.account_id for each in self.prompts if not each.token_count}
+        is_first = job.account_id not in account_ids and len(account_ids) <= _MAX_FLOODING_COUNT
         max_first_token_s = job.timeout_s * (MAX_FIRST_PROMPT_SHARE if is_first else MAX_TIMEOUT_SHARE)
         utilization = (self.predict_first_token_s(job) - self.network_s) / max_first_token_s
         if job.max_tokens == 1:

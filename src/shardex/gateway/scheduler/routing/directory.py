@@ -78,7 +78,7 @@ class Directory:
 
     def is_changing_owner(self, manifest_id: str, block_count: int) -> bool:
         """Return whether the model has left this scheduler, or some block's holders are moving and none has room."""
-        if self._node_id not in self._registry.ownership.map_schedulers(manifest_id).values():
+        if not self._registry.ownership.has_partition(manifest_id, self._node_id):
             return True
         oldest_s = get_monotonic_s() - MOVE_TIMEOUT_S
         return any(

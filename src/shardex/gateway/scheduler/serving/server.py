@@ -6,6 +6,7 @@ hold outlives both events; see `hold.py`.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import logging
@@ -21,6 +22,7 @@ from shardex.gateway.scheduler.serving.fair_share import FairShare
 from shardex.gateway.scheduler.serving.hold import Attachment
 from shardex.gateway.scheduler.serving.holds import Holds
 from shardex.gateway.scheduler.serving.outbox import TickOutbox
+from shardex.gateway.scheduler.serving.refusal_shares import RefusalShares
 from shardex.gateway.scheduler.serving.sink import MessageSink
 from shardex.gateway.scheduler.serving.status import SchedulerStatus
 from shardex.gateway.selector import TokenSelector
@@ -60,9 +62,13 @@ class StreamServer(SchedulerStatus):
         super().__init__(node, engine)
         self.open_count = 0
         self._frontends: dict[Channel, _Frontend] = {}
+        self._peer_frontends = collections.defaultdict[str, list[_Frontend]](list)  # By gateway ID.
         self._ticker = Ticker(lambda: self.open_count)
         self._process_id = engine.writer.process_id
         self._fair_share = FairShare()
+        self._refusals = refusals = RefusalShares()
+        node.metrics.add("refusals_total", "Streams that this scheduler refused.", lambda: refusals.total_count)
+        node.metrics.add("refusals_share_total", "Those of a large account.", lambda: self._fair_share.refusal_count)
         self._holds = holds = Holds()
         node.metrics.add("held_streams", "Generations that wait for their client.", holds.count_held_streams)
         node.metrics.add("attached_streams_total", "Attachments to held streams.", lambda: holds.attached_count)
@@ -75,6 +81,7 @@ class StreamServer(SchedulerStatus):
     def handle_message(self, channel: Channel, message: messages.FrontendMessage) -> None:
         if (frontend := self._frontends.get(channel)) is None:
             frontend = self._frontends[channel] = _Frontend(channel, self._ticker)
+            self._peer_frontends[channel.peer_id].append(frontend)
         frontend.silent_sweep_count = 0
         if isinstance(message, messages.AcknowledgeTokens):
             columns = message.stream_ids, message.written_counts, message.sent_counts, message.released_counts
@@ -83,7 +90,7 @@ class StreamServer(SchedulerStatus):
                     sink.acknowledge_tokens(written_count, sent_count, released_count)
         elif isinstance(message, messages.FrontendHeartbeat):
             is_accepting = self._node.trust.has_lease and not self._is_refusing_remote_streams
-            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting, self.get_step_shares()))
+            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting, *self.get_load_shares()))
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
         elif isinstance(message, messages.FindHolds):
@@ -106,11 +113,16 @@ class StreamServer(SchedulerStatus):
     async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
         return await self._engine.close_stream(checkpoint)
 
+    def get_load_shares(self) -> tuple[dict[str, float], dict[str, float]]:
+        return self._engine.admission.planner.step_shares, self._refusals.compute_shares()
+
     def require_capacity(self, manifest_id: str, account_id: str) -> None:
         try:
             self._require_capacity(manifest_id, account_id)
         except OverloadedError as error:
             self._engine.demand.add_refusal(manifest_id)
+            self._refusals.add_request(manifest_id)
+            self._refusals.add_refusal(manifest_id)
             error.is_during_takeover = self._holds.evict_hold(manifest_id)  # The front end then tries again.
             raise
 
@@ -150,9 +162,8 @@ class StreamServer(SchedulerStatus):
         """A repeated close may name a stream of an earlier connection."""
         if message.stream_id in frontend.sinks:
             return frontend
-        peer_id = frontend.channel.peer_id
-        owners = (each for each in self._frontends.values() if message.stream_id in each.sinks)
-        return next((each for each in owners if each.channel.peer_id == peer_id), None)
+        frontends = self._peer_frontends[frontend.channel.peer_id]
+        return next((each for each in frontends if message.stream_id in each.sinks), None)
 
     def _open_stream(self, frontend: _Frontend, opening: messages.OpenStream) -> None:
         create_sink = functools.partial(MessageSink, opening, self.create_request_id(), self._process_id)
@@ -207,6 +218,7 @@ class StreamServer(SchedulerStatus):
             opening.continuation,
             get_monotonic_s() - opening.age_s,
         )
+        self._refusals.add_request(manifest.manifest_id)
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.
         task = asyncio.create_task(self._generate(request, opening.sizes, sink, was_moving))
         task.add_done_callback(functools.partial(self._report_result, on_result, sink, request, was_moving))
@@ -260,6 +272,8 @@ class StreamServer(SchedulerStatus):
                 self._engine.demand.add_refusal(request.manifest.manifest_id)
                 if self._holds.evict_hold(request.manifest.manifest_id):
                     kind = FailureKind.TEMPORARY
+        if isinstance(result, UnavailableError) and not (task.cancelled() or sink.sent_count):
+            self._refusals.add_refusal(request.manifest.manifest_id)
         sink.report_result(result, kind)
         on_result()
 
@@ -278,12 +292,14 @@ class StreamServer(SchedulerStatus):
 
     async def _sweep_frontends(self) -> None:
         self._holds.expire_holds()
+        self._refusals.decay_counts()
         for channel, frontend in list(self._frontends.items()):
             frontend.silent_sweep_count += channel.peer_id != self._node.node_id
             if frontend.silent_sweep_count >= MAX_SILENT_SWEEP_COUNT:
                 self._expire_streams(frontend, f"the front end was silent for {MAX_SILENT_SWEEP_COUNT} sweeps")
             if channel.is_closed and not frontend.sinks:
                 del self._frontends[channel]
+                self._peer_frontends[channel.peer_id].remove(frontend)
 
     def _expire_streams(self, frontend: _Frontend, reason: str) -> None:
         """Close the connection first, so that no later reply lets the front end write the tokens that it still has."""

@@ -34,9 +34,6 @@ class SchedulerStatus:
     def get_context_length(self, manifest: VerifiedManifest) -> int:
         return self._context_limits.get_context_length(manifest)
 
-    def get_step_shares(self) -> dict[str, float]:
-        return self._engine.admission.planner.step_shares
-
     def get_recovery_s(self) -> float:
         return self._engine.admission.recovery.get_remaining_s()
 
