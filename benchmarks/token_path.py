@@ -25,10 +25,8 @@ import aiohttp
 import uvloop
 
 from shardex.cli.node_main import GATEWAY_GC_THRESHOLD
-from shardex.gateway.frontend.access import KEY_CONFIRMATION_INTERVAL_S
 from shardex.gateway.streams import ticks
 from shardex.ledger.records import RequestRecord
-from shardex.tasks import run_periodically
 from tests.api import harness
 
 PROMPT_TOKEN_COUNT = 1155
@@ -101,8 +99,7 @@ async def measure_cpu_ms(directory, options):
             gateway = await resources.enter_async_context(starting)
             await harness.register_scheduler(gateway, model.manifest)
             resources.callback(asyncio.create_task(gateway.engine.emit_tokens(options.interval_s)).cancel)
-            confirming = run_periodically(gateway.api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
-            resources.callback(asyncio.create_task(confirming).cancel)
+            gateway.api.key_age._confirmed_at_s = math.inf  # Nothing here confirms the keys again.
             urls.append(gateway.url)
         await asyncio.sleep(2 + options.gateways / 2)  # For the tokenizers and the connections.
         started_cpu_s = time.process_time()
