@@ -9,6 +9,7 @@ from shardex.gateway.frontend.weights import (
     SchedulerLoad,
     compute_weights,
     draw_first_scheduler,
+    find_following_schedulers,
     is_kept,
 )
 
@@ -57,3 +58,8 @@ def test_front_ends_use_few_links_each_and_load_schedulers_by_weight(stream_coun
 
 def test_lone_busy_front_end_uses_every_scheduler_with_a_chain():
     assert {draw_first_scheduler(CHAIN_COUNTS, 3, 50, 1000) for _ in range(100)} == {"a", "b", "c"}
+
+
+def test_retries_follow_the_first_choice_around_the_circle():
+    assert find_following_schedulers("hgfedcba", "f") == list("ghabc")
+    assert find_following_schedulers("ab", "b") == ["a"]

@@ -24,7 +24,7 @@ from shardex.errors import NoRouteError, OverloadedError, ShardexError, Unavaila
 from shardex.gateway.frontend.errors import classify_error
 from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters
 from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
-from shardex.gateway.frontend.weights import compute_weights, draw_first_scheduler, is_kept
+from shardex.gateway.frontend.weights import compute_weights, draw_first_scheduler, find_following_schedulers, is_kept
 from shardex.gateway.request import OversizedRequestError
 from shardex.gateway.streams.local import LocalScheduler
 from shardex.manifest.schema import VerifiedManifest
@@ -198,6 +198,8 @@ class Dispatcher:
             index = bisect.bisect_left(self._gateway_ids, own_id)
             first_id = draw_first_scheduler(best_weights, index, len(self._gateway_ids), self._open_counts[manifest_id])
         scheduler_ids.remove(first_id)
+        near_ids = find_following_schedulers(best_weights, first_id)
+        scheduler_ids.sort(key=lambda each: each not in near_ids)
         return [(each, counts[each]) for each in (first_id, *scheduler_ids)]
 
     def _update_gateway_ids(self, *_: object) -> None:

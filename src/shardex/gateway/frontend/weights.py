@@ -12,11 +12,12 @@ import itertools
 import math
 import random
 import statistics
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 SHARE_SCALE = 0.2  # A chain that needs so much more of its deadlines gets 1/e as many requests.
 STREAMS_PER_LINK = 16  # A front end with more widens its arc.
+FOLLOWING_COUNT = 5  # A retry prefers so many schedulers after the first choice, whose links are soon in use.
 # Every front end acts on the same reports, which may be seconds old, so the fastest chain gains little.
 _MIN_EXPONENT = -0.5
 _MAX_EXPONENT = 5.0  # The slowest chain still gets a few requests, which measure it.
@@ -56,3 +57,9 @@ def draw_first_scheduler(
     width = min(1.0, max(1 / frontend_count, stream_count / (STREAMS_PER_LINK * len(ends))))
     fraction = (frontend_index / frontend_count + width * random.random()) % 1
     return scheduler_ids[min(len(ends) - 1, bisect.bisect(ends, fraction * ends[-1]))]
+
+
+def find_following_schedulers(scheduler_ids: Iterable[str], first_id: str) -> list[str]:
+    sorted_ids = sorted(scheduler_ids)
+    index = sorted_ids.index(first_id)
+    return (sorted_ids[index + 1 :] + sorted_ids[:index])[:FOLLOWING_COUNT]
