@@ -18,7 +18,7 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.token_path import OUTPUT_TOKEN_COUNT, PROMPT_TOKEN_COUNT, TimedEngine
-from shardex.cli.node_main import GATEWAY_GC_THRESHOLD
+from shardex.cli.node_main import SERVER_GC_THRESHOLD
 from shardex.testing.load_client import LoadTarget, TargetModel
 from shardex.testing.load_processes import run_load
 from shardex.testing.workloads import Arrival
@@ -76,7 +76,7 @@ def main():
     parser.add_argument("--disconnect", action="store_true")
     arguments = parser.parse_args()
     gc.freeze()
-    gc.set_threshold(GATEWAY_GC_THRESHOLD)
+    gc.set_threshold(SERVER_GC_THRESHOLD)
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(measure_costs(Path(directory), arguments))
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import uvloop
 
-from shardex.cli.node_main import GATEWAY_GC_THRESHOLD
+from shardex.cli.node_main import SERVER_GC_THRESHOLD
 from shardex.cluster.description import ClusterDescription, NodeDescription
 from shardex.testing.load import fetch_target_models
 from shardex.testing.load_client import LoadTarget
@@ -50,7 +50,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--step-ms", type=float, default=5, help="Between tokens; with 0, some share a write.")
     parser.add_argument("--clients", type=int, default=1)
-    parser.add_argument("--gc-threshold", type=int, default=GATEWAY_GC_THRESHOLD)
+    parser.add_argument("--gc-threshold", type=int, default=SERVER_GC_THRESHOLD)
     arguments = parser.parse_args()
     gc.freeze()
     gc.set_threshold(arguments.gc_threshold)

@@ -24,7 +24,7 @@ from pathlib import Path
 import aiohttp
 import uvloop
 
-from shardex.cli.node_main import GATEWAY_GC_THRESHOLD
+from shardex.cli.node_main import SERVER_GC_THRESHOLD
 from shardex.gateway.streams import ticks
 from shardex.ledger.records import RequestRecord
 from tests.api import harness
@@ -123,7 +123,7 @@ def main():
     parser.add_argument("--busy", action="store_true", help="Use the tick of a gateway with a busy event loop.")
     arguments = parser.parse_args()
     gc.freeze()
-    gc.set_threshold(GATEWAY_GC_THRESHOLD)
+    gc.set_threshold(SERVER_GC_THRESHOLD)
     with tempfile.TemporaryDirectory() as directory:
         cpu_ms = uvloop.run(measure_cpu_ms(Path(directory), arguments))
     print(f"{arguments.streams} streams, a token every {arguments.interval_s:g} s: {cpu_ms:.1f} CPU ms per request")

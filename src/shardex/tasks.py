@@ -34,7 +34,7 @@ def _finish_task(task: asyncio.Task[Any]) -> None:
 
 
 async def run_periodically(
-    function: Callable[[], Awaitable[object]], interval_s: float, is_aligned: bool = False
+    function: Callable[[], Awaitable[object]], interval_s: float | Callable[[], float], is_aligned: bool = False
 ) -> NoReturn:
     """Call `function`, then sleep for `interval_s`, forever. An UnavailableError skips one call.
 
@@ -45,7 +45,8 @@ async def run_periodically(
             await function()
         except UnavailableError as error:
             logger.warning("%s failed: %s", getattr(function, "__qualname__", function), error)
-        await asyncio.sleep(get_tick_delay_s(interval_s, time.time()) if is_aligned else interval_s)
+        delay_s = interval_s() if callable(interval_s) else interval_s
+        await asyncio.sleep(get_tick_delay_s(delay_s, time.time()) if is_aligned else delay_s)
 
 
 async def run_together(*coroutines: Coroutine[Any, Any, object]) -> None:

@@ -31,7 +31,8 @@ if TYPE_CHECKING:
     from shardex.node.runtime import Node
 
 ORPHAN_STOP_TIMEOUT_S = 5.0
-GATEWAY_GC_THRESHOLD = 50_000  # At the default of 700, collections rescan open requests; see journal/http-layer.md.
+# At the default of 700, collections rescan open requests and connections; see journal/http-layer.md.
+SERVER_GC_THRESHOLD = 50_000
 _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 
 
@@ -71,8 +72,8 @@ def run_node(
     raise_heap_thresholds()
     gc.freeze()
     gc.enable()
-    if config.role == Role.GATEWAY:
-        gc.set_threshold(GATEWAY_GC_THRESHOLD)
+    if config.role in (Role.GATEWAY, Role.COORDINATOR):
+        gc.set_threshold(SERVER_GC_THRESHOLD)
     run_until_signal(serve())
 
 

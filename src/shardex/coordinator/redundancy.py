@@ -12,7 +12,7 @@ from shardex.node.replication import GetHoldings, GetRedundancy, Redundancy, Ver
 from shardex.node.runtime import Node
 from shardex.registry.machines import is_redundant, map_machines, spans_machines
 from shardex.registry.records import ConvictionRecord
-from shardex.registry.replicas import REPLICAS_PER_BLOCK, map_replica_machines
+from shardex.registry.replicas import REPLICAS_PER_BLOCK, map_replica_machines, scale_interval_s
 from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
@@ -47,7 +47,7 @@ class RedundancyMonitor:
         node.metrics.add("unreachable_segments", "Those with no reachable, verified copy.", self.count_unreachable)
 
     async def run(self) -> NoReturn:
-        await run_periodically(self._count_copies, PROBE_INTERVAL_S)
+        await run_periodically(self._count_copies, lambda: scale_interval_s(self._node.registry, PROBE_INTERVAL_S))
 
     def count_degraded(self) -> int:
         is_unknown = self._probed_change_count != self._service_change_count

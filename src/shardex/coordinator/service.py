@@ -13,6 +13,7 @@ from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.service import PlacementService
 from shardex.coordinator.redundancy import RedundancyMonitor
 from shardex.coordinator.settler_process import SettlerProcess
+from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
 from shardex.swarm.tracker import Tracker
 from shardex.tasks import run_together
@@ -68,6 +69,7 @@ async def run_coordinator(node: Node) -> None:
             catalog.run(),
             settler.run(),
             redundancy.run(),
+            collect_garbage_periodically(),
         )
     finally:
         replicas.close()

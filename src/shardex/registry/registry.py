@@ -112,6 +112,8 @@ class Registry:
             self.settings,
         ]
         self._verified_manifests: dict[str, VerifiedManifest] = {}
+        self._services_by_role: dict[Role, list[ServiceRecord]] = {}  # Each lease and each check lists some.
+        self.services.add_listener(lambda *_: self._services_by_role.clear())
 
     async def refresh(self) -> None:
         """Bring every mirror up to date. This is one read if nothing changed."""
@@ -128,7 +130,9 @@ class Registry:
 
     def list_services(self, role: Role) -> list[ServiceRecord]:
         """Return the registered services of `role`, running or not, in order of node ID."""
-        return [service for _, service in sorted(self.services.rows.items()) if service.role == role]
+        if role not in self._services_by_role:
+            self._services_by_role[role] = [each for _, each in sorted(self.services.rows.items()) if each.role == role]
+        return list(self._services_by_role[role])
 
     async def register_service(self, service: ServiceRecord) -> None:
         """Write the row of a service that is listening. It replaces the earlier ID of its role and address.

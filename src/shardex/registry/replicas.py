@@ -9,6 +9,7 @@ from shardex.registry.registry import Registry
 from shardex.trust.identity import Role
 
 REPLICAS_PER_BLOCK = 2
+MAX_UNSCALED_REPLICA_COUNT = 8
 
 
 def rank_replicas(manifest_id: str, block_index: int, replica_ids: Iterable[str]) -> list[str]:
@@ -26,11 +27,23 @@ def select_replicas(
     """Return the preferred one of `replica_ids`, and the next that is at another site, or else on another machine."""
     ranked_ids = rank_replicas(manifest_id, block_index, replica_ids)
     pairs = ([ranked_ids[0], replica_id] for replica_id in ranked_ids[1:])
-    return max(pairs, key=lambda pair: rate_spread(pair, machines or {}), default=ranked_ids)
+    best_spread = rate_spread(ranked_ids, machines or {}, REPLICAS_PER_BLOCK)
+    best_pair, spread = ranked_ids, (-1, -1)
+    for pair in pairs:
+        if (pair_spread := rate_spread(pair, machines or {})) > spread:
+            best_pair, spread = pair, pair_spread
+        if spread == best_spread:
+            break
+    return best_pair
 
 
 def map_replica_machines(registry: Registry) -> dict[str, Machine]:
     return map_machines(registry.list_services(Role.REPLICA))
+
+
+def scale_interval_s(registry: Registry, interval_s: float) -> float:
+    """Return the interval of a task whose cost grows with the replicas, such that its share of a core does not."""
+    return interval_s * max(1.0, len(registry.list_services(Role.REPLICA)) / MAX_UNSCALED_REPLICA_COUNT)
 
 
 def has_declined(registry: Registry, replica_id: str, manifest_id: str, block_index: int) -> bool:

@@ -15,7 +15,7 @@ from shardex.manifest.signing import verify_manifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
 from shardex.registry.machines import Machines
-from shardex.registry.replicas import REPLICAS_PER_BLOCK, has_declined, has_file, select_replicas
+from shardex.registry.replicas import REPLICAS_PER_BLOCK, has_declined, has_file, scale_interval_s, select_replicas
 from shardex.replica.heartbeats import Heartbeats
 from shardex.replica.seeded_file import SeededFile
 from shardex.tasks import run_periodically
@@ -61,7 +61,9 @@ class Seeder:
 
     async def run(self) -> NoReturn:
         try:
-            await run_periodically(self._reconcile_models, RECONCILE_INTERVAL_S)
+            await run_periodically(
+                self._reconcile_models, lambda: scale_interval_s(self._node.registry, RECONCILE_INTERVAL_S)
+            )
         finally:
             self.is_stopped = True
             for model in list(self._models.values()):

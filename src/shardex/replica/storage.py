@@ -4,6 +4,7 @@ from shardex.node.replication import GetHoldings, ReplicateModel, VerifiedHoldin
 from shardex.node.runtime import Node
 from shardex.registry.holdings import Holdings
 from shardex.registry.records import DeclinedBlocksRecord
+from shardex.registry.replicas import scale_interval_s
 from shardex.replica.evidence_copies import EvidenceCopies
 from shardex.replica.heartbeats import Heartbeats
 from shardex.replica.seeding import RECONCILE_INTERVAL_S, Seeder
@@ -27,7 +28,9 @@ class ReplicaStorage:
     async def run(self) -> None:
         await run_together(
             self._seeder.run(),
-            run_periodically(self._evidence.reconcile_files, EVIDENCE_INTERVAL_S),
+            run_periodically(
+                self._evidence.reconcile_files, lambda: scale_interval_s(self._node.registry, EVIDENCE_INTERVAL_S)
+            ),
             run_periodically(self._write_rows, RECONCILE_INTERVAL_S),
         )
 
