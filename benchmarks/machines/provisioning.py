@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import random
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -24,7 +25,7 @@ from shardex.cluster.description import (
 from shardex.cluster.local import ADMIN_ACCOUNT_ID, INITIAL_CREDIT, USER_ACCOUNT_ID
 from shardex.cluster.members import list_member_settings
 from shardex.cluster.operator import Operator
-from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
+from shardex.cluster.readiness import find_unreached_service
 from shardex.cluster.services import OPERATOR_DIRECTORY_NAME
 from shardex.model.checkpoints.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
@@ -41,6 +42,8 @@ PORTS_PER_NODE = 4
 CHEATER_BEHAVIOR = "skip=0.05"
 MEMBER_SETTINGS = {"max_cores": 1, "drift": 1e-6}
 POLL_INTERVAL_S = 2.0
+READY_SHARE = 0.98
+READY_DURATION_S = 12.0
 
 HostsOption = Annotated[str, typer.Option(metavar="HOST[=COUNT],...")]
 
@@ -121,7 +124,7 @@ def provision_machines(
 
 
 def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget: float = 0.08) -> None:
-    """Add the API keys and the `tiny` stand-ins, and wait until every member is active or has left through churn."""
+    """Add the API keys and the `tiny` stand-ins, and wait until the members have loaded their blocks."""
     cluster_path = get_cluster_path(plan_directory)
     description = read_cluster_file(cluster_path)
     service_ids = {node.id for node in description.nodes if node.role in SERVICE_ROLES}
@@ -151,13 +154,26 @@ def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget
         async with open_publisher_node(cluster_path) as node:
             description.models = await asyncio.gather(*(publish_standin(node, index) for index in range(standin_count)))
         write_cluster_file(cluster_path, description)
-        async with open_registry(cluster_path) as registry:
-            while condition := (
-                await find_unmet_condition(registry, description) or await find_unreached_service(description)
-            ):
-                print(f"Waiting: {condition}", flush=True)
-                offline_ids = {node_id for node_id, record in registry.members.rows.items() if not record.is_online}
-                description.nodes = [node for node in description.nodes if node.id not in offline_ids]
-                await asyncio.sleep(POLL_INTERVAL_S)
+        await retry_until_available(lambda: wait_for_members(cluster_path, description))
 
     run_async(publish_and_wait())
+
+
+async def wait_for_members(cluster_path: Path, description: ClusterDescription) -> None:
+    """With churn, a large co-op always has a few members that are loading. Standbys are assigned after holders."""
+    member_count = sum(node.role == Role.MEMBER for node in description.nodes)
+    unready_at_s = time.monotonic()
+    async with open_registry(cluster_path) as registry:
+        while time.monotonic() < unready_at_s + READY_DURATION_S:
+            await registry.refresh()
+            records = registry.members.rows.values()
+            ready_count = sum(
+                each.is_admitted and {*each.assigned_blocks} <= {*each.admitted_blocks} for each in records
+            )
+            print(f"{ready_count} of {member_count} members have loaded their blocks", flush=True)
+            if ready_count < READY_SHARE * member_count:
+                unready_at_s = time.monotonic()
+            await asyncio.sleep(POLL_INTERVAL_S)
+    while condition := await find_unreached_service(description):
+        print(f"Waiting: {condition}", flush=True)
+        await asyncio.sleep(POLL_INTERVAL_S)
