@@ -25,6 +25,7 @@ import aiohttp
 import uvloop
 
 from shardex.cli.node_main import SERVER_GC_THRESHOLD
+from shardex.gateway.frontend import dispatch
 from shardex.gateway.streams import ticks
 from shardex.ledger.records import RequestRecord
 from tests.api import harness
@@ -89,6 +90,7 @@ def run_clients(*arguments):
 async def measure_cpu_ms(directory, options):
     (certificate_path := directory / "api.pem").write_bytes(harness.create_certificate_pem())
     model, settings = harness.pack_standin(directory / "model"), {"api_certificate_file": str(certificate_path)}
+    dispatch.draw_first_scheduler = lambda weights, *_: random.choice(list(weights))  # So all links are in use.
     ticks.TICK_PER_STREAM_S *= options.gateways
     ticks.BUSY_CPU_SHARE = 0 if options.busy else math.inf
     ticks.MAX_UNPACED_STREAM_COUNT /= options.gateways

@@ -3,10 +3,14 @@
 import asyncio
 import math
 from types import SimpleNamespace
+from unittest import mock
 
+import numpy as np
 import pytest
 
 from shardex.clock import get_monotonic_s
+from shardex.gateway.frontend import scheduler_links
+from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.scheduler.serving.outbox import TickOutbox
 from shardex.gateway.streams import messages, ticks
 from tests.virtual_time import run_in_virtual_time
@@ -83,3 +87,27 @@ async def test_busy_event_loop_doubles_the_tick(cpu_share, expected_s):
     outbox.add_token(1, 10, b"a", math.inf)
     await asyncio.sleep(1)
     assert [time_s for time_s, _ in sent] == [expected_s]
+
+
+@pytest.mark.parametrize(("cpu_share", "lag_s", "expected_gap_s"), [(0.3, 0, 0.5), (0.4, 0, 1), (0.4, 0.3, 1)])
+@run_in_virtual_time
+async def test_busy_front_end_sends_a_heartbeat_per_tick_and_keeps_its_lease(cpu_share, lag_s, expected_gap_s):
+    """`lag_s` is how late the front end's timers fire."""
+    ticks.time.thread_time = lambda: cpu_share * get_monotonic_s()
+    times_s, links = [], SchedulerLinks(mock.MagicMock(node_id="front end"), mock.Mock())
+    (link := links.get_link("scheduler")).streams = dict.fromkeys(range(500))
+
+    def answer_heartbeat(heartbeat):
+        times_s.append(get_monotonic_s())
+        asyncio.get_running_loop().call_later(
+            0.2, link.handle_message, channel, messages.HeartbeatReply(heartbeat.sequence, True)
+        )
+
+    link.handle_connect(channel := SimpleNamespace(send=answer_heartbeat))
+    with mock.patch.object(scheduler_links, "get_heartbeat_delay_s", lambda: ticks.get_heartbeat_delay_s() + lag_s):
+        await asyncio.sleep(5)
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            assert not link.is_paused()
+    assert np.diff(times_s[-6:]) == pytest.approx([expected_gap_s] * 5)
+    await links.close()

@@ -26,7 +26,13 @@ from shardex.gateway.frontend.weights import SchedulerLoad
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
-from shardex.gateway.streams.ticks import compute_tick_s, get_heartbeat_delay_s
+from shardex.gateway.streams.ticks import (
+    MAX_TICK_S,
+    LoadMeter,
+    compute_tick_s,
+    get_heartbeat_delay_s,
+    precedes_busy_tick,
+)
 from shardex.ledger.records import RequestRecord
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
@@ -201,9 +207,9 @@ class SchedulerLink:
         elif isinstance(message, messages.HoldsFound):
             self._complete_lookup(message)
 
-    def check_liveness(self) -> None:
+    def check_liveness(self, may_write: bool = True) -> None:
         """Call this every HEARTBEAT_INTERVAL_S."""
-        if self._is_acknowledgement_due:
+        if self._is_acknowledgement_due and may_write:
             self._send_counts()
         self._idle_count += 1
         is_in_use = self.streams or self.unconfirmed_closes or not self._is_accepting
@@ -211,7 +217,7 @@ class SchedulerLink:
             self._silent_count += 1
             if self._channel and self._silent_count >= MAX_SILENT_HEARTBEAT_COUNT:
                 self._channel.close("the scheduler has answered no heartbeat")
-        elif is_in_use or self._idle_count >= IDLE_HEARTBEAT_FACTOR:
+        elif may_write and (is_in_use or self._idle_count >= IDLE_HEARTBEAT_FACTOR):
             self.send_heartbeat()
 
     def send_heartbeat(self) -> None:
@@ -325,8 +331,11 @@ class SchedulerLinks:
         self.get_link(connection.peer_id).handle_message(connection, cast(messages.SchedulerMessage, message))
 
     async def _check_links(self) -> NoReturn:
+        meter, may_write = LoadMeter(), True
         while True:
             self._tick_s = compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
+            may_skip = may_write and meter.is_busy() and self._tick_s == MAX_TICK_S  # Never two in a row.
+            may_write = not may_skip or precedes_busy_tick()
             for link in self._links.values():
-                link.check_liveness()
+                link.check_liveness(may_write)
             await asyncio.sleep(get_heartbeat_delay_s())

@@ -6,7 +6,8 @@
 - Ticks are MAX_TICK_S times a power of two, and end at its multiples in Unix time. So a front end receives the
   tokens of all its schedulers together, and wakes once for them. A wrong clock only loses that gain.
 - Heartbeats leave HEARTBEAT_LEAD_S before the end of a tick. They carry the acknowledgements, and their replies share
-  the tick's write. A busy link therefore has one write per tick in each direction. See journal/gateway-cpu.md.
+  the tick's write. A busy event loop sends only those before its doubled ticks. So a link has one write per tick in
+  each direction. See journal/gateway-cpu.md.
 """
 
 import asyncio
@@ -42,6 +43,26 @@ def get_heartbeat_delay_s() -> float:
     return min_delay_s + get_tick_delay_s(HEARTBEAT_INTERVAL_S, time.time() + HEARTBEAT_LEAD_S + min_delay_s)
 
 
+def precedes_busy_tick() -> bool:
+    """Return whether a heartbeat that is sent now is the last before the end of the longest tick."""
+    return get_tick_delay_s(MAX_BUSY_TICK_S, time.time() - HEARTBEAT_LEAD_S) <= HEARTBEAT_INTERVAL_S
+
+
+class LoadMeter:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._is_busy = False
+        self._measured_at_s, self._cpu_time_s = self._loop.time(), time.thread_time()
+
+    def is_busy(self) -> bool:
+        """Return whether this thread took over BUSY_CPU_SHARE of a core in the last window of CPU_WINDOW_S or more."""
+        if (elapsed_s := self._loop.time() - self._measured_at_s) >= CPU_WINDOW_S:
+            cpu_time_s = time.thread_time()
+            self._is_busy = cpu_time_s - self._cpu_time_s > BUSY_CPU_SHARE * elapsed_s
+            self._measured_at_s, self._cpu_time_s = self._measured_at_s + elapsed_s, cpu_time_s
+        return self._is_busy
+
+
 class Ticker:
     """One timer for all of a gateway's links."""
 
@@ -50,15 +71,13 @@ class Ticker:
         self._callbacks: list[Callable[[], None]] = []
         self._ends_at_s = 0.0  # On the event loop's clock.
         self._loop = asyncio.get_running_loop()
-        self._is_busy = False
-        self._measured_at_s, self._cpu_time_s = self._loop.time(), time.thread_time()
+        self._meter = LoadMeter()
 
     def add_callback(self, callback: Callable[[], None]) -> None:
         """Call `callback` once, at the end of the tick."""
         if not self._callbacks:
             if tick_s := compute_tick_s(self._count_streams()):
-                self._measure_load()
-                delay_s = get_tick_delay_s(2 * tick_s if self._is_busy else tick_s, time.time())
+                delay_s = get_tick_delay_s(2 * tick_s if self._meter.is_busy() else tick_s, time.time())
                 self._ends_at_s = self._loop.time() + delay_s
                 self._loop.call_later(delay_s, self._end_tick)
             else:
@@ -68,12 +87,6 @@ class Ticker:
     def get_remaining_s(self) -> float:
         """Return how long the latest callback waits."""
         return max(0.0, self._ends_at_s - self._loop.time())
-
-    def _measure_load(self) -> None:
-        if (elapsed_s := self._loop.time() - self._measured_at_s) >= CPU_WINDOW_S:
-            cpu_time_s = time.thread_time()
-            self._is_busy = cpu_time_s - self._cpu_time_s > BUSY_CPU_SHARE * elapsed_s
-            self._measured_at_s, self._cpu_time_s = self._measured_at_s + elapsed_s, cpu_time_s
 
     def _end_tick(self) -> None:
         callbacks, self._callbacks = self._callbacks, []
