@@ -64,7 +64,7 @@ records cost 0 and never wait for credit. On real processes, an account with 4,0
 queued for a slow client are not recorded either.
 
 **Fourth fix.** When a gateway notices its fence, it renews the whole remaining reservation of every running request, instead of each record's cost when that is written. A request
-whose account cannot do that ends with 402 at once, before a withheld call is sent, and a stream pauses if the renewal takes over 1 s. This also keeps the loan independent of the 25 s between records.
+whose account cannot do that ends with 402 at once, before a withheld call is sent, and a stream pauses if other gateways still hold the credit after 1 s. The first version paused for any slow renewal, but in an overload 12 of 168 gateways were fenced for their lag, and each would have recomputed all of its streams at once. This also keeps the loan independent of the 25 s between records.
 Reserving only the withheld tokens' cost with each record would have missed a call that ends before its first record. The cost is that an account which could
 still pay for a stream's actual output, but not for its next 512 tokens, loses that stream.
 

@@ -402,3 +402,19 @@ async def test_first_request_of_an_account_waits_for_a_slow_store(cooperative):
     await asyncio.sleep(2)
     await gateway.commit_request([create_job("member")])
     assert await cooperative.get_balance() == 10**9 - 10
+
+
+@simulate
+async def test_renewal_is_starved_until_another_gateway_frees_the_credit(cooperative):
+    fenced, other = await start_gateways(cooperative, 2, credit=10)
+    reservation = await fenced.writer.reserve("requester", 10)
+    fenced.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+    other_reservation = await other.writer.reserve("requester", 10)
+    fenced.store.is_partitioned = False
+    await asyncio.sleep(2)
+    renewal = asyncio.create_task(fenced.writer.renew_reservation(reservation))
+    await asyncio.sleep(1)
+    assert fenced.writer.is_starved("requester") and not fenced.writer.is_reserved(reservation)
+    other.writer.release(other_reservation)
+    assert await renewal and fenced.writer.is_reserved(reservation) and not fenced.writer.is_starved("requester")

@@ -22,7 +22,7 @@ from shardex.gateway.frontend.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.frontend.output import OutputBuffer
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
-from shardex.gateway.scheduler.running.generation import Generation
+from shardex.gateway.scheduler.running.generation import MAX_UNFUNDED_DURATION_S, Generation
 from shardex.gateway.scheduler.running.growth import Growth
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
@@ -586,6 +586,9 @@ async def test_stream_computes_nothing_while_its_reservation_awaits_credit(monke
 
     take_reservations(monkeypatch, exchange.engine, reserve_late)
     attempt.emit_tokens(1)
+    await asyncio.sleep(1.5 * MAX_UNFUNDED_DURATION_S)
+    assert not attempt.ended.done()  # So far, only the store is slow.
+    monkeypatch.setattr(exchange.engine.writer._allowances, "is_starved", lambda _: True)
     await wait_until(lambda: exchange.engine.chains.close_attempt.called, 10)
     await asyncio.sleep(0.1)
     assert len(exchange.attempts) == 1

@@ -177,9 +177,12 @@ class Allowances:
                 draws[account_id] = credit
         return draws
 
+    def is_starved(self, account_id: str) -> bool:
+        return account_id in self._low_account_ids and self._allowances[account_id].is_starved
+
     def list_starved_account_ids(self) -> tuple[str, ...]:
         """Return the accounts whose waiters need credit that is in other writers' allowances."""
-        account_ids = (each for each in self._low_account_ids if self._allowances[each].is_starved)
+        account_ids = (each for each in self._low_account_ids if self.is_starved(each))
         return tuple(itertools.islice(account_ids, MAX_WITHDRAWAL_COUNT))
 
     def select_returns(self, recalled_account_ids: Collection[str]) -> None:

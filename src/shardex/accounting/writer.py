@@ -236,6 +236,10 @@ class LedgerWriter:
     def is_reserved(self, reservation: Reservation) -> bool:
         return reservation in self._allowances.reservations
 
+    def is_starved(self, account_id: str) -> bool:
+        """Return whether a reservation of the account waits for credit that other writers hold."""
+        return self._allowances.is_starved(account_id)
+
     async def renew_reservation(self, reservation: Reservation) -> bool:
         """Open `reservation` again after a fence, waiting for the store if necessary. Return False without credit."""
         while not self.is_reserved(reservation):

@@ -191,6 +191,10 @@ class Billing:
     def is_funded(self) -> bool:
         return self._writer.is_reserved(self._reservation)
 
+    @property
+    def is_starved(self) -> bool:
+        return self._writer.is_starved(self._request.account_id)
+
     async def renew_reservation(self) -> bool:
         return await self._writer.renew_reservation(self._reservation)
 

@@ -475,7 +475,7 @@ class Generation:
             self._abort_unfunded_request()
 
     async def _renew_or_abort(self, billing: Billing) -> None:
-        pausing = start_task(self._pause_unfunded_stream())
+        pausing = start_task(self._pause_unfunded_stream(billing))
         try:
             if not await billing.renew_reservation():
                 self._abort_unfunded_request()
@@ -483,11 +483,14 @@ class Generation:
             pausing.cancel()
             self._renewal_task = None
 
-    async def _pause_unfunded_stream(self) -> None:
-        """End the attempt, because the treasury may have to lend the credit for whatever it adds."""
+    async def _pause_unfunded_stream(self, billing: Billing) -> None:
+        """End the attempt while other gateways hold the credit, because the treasury may have to lend what it adds.
+
+        A renewal that is merely slow pauses nothing: an overloaded gateway would recompute all of its streams at once.
+        """
         while not self._sink.is_buffered:
             await asyncio.sleep(MAX_UNFUNDED_DURATION_S)
-            if self._attempt:
+            if self._attempt and billing.is_starved:
                 self._attempt.end(UnavailableError("a fence has taken the request's reservation"))
 
     def _abort_unfunded_request(self) -> None:
