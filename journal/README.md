@@ -63,6 +63,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Group commit and allowances](ledger-allowances.md)
 - [Ledger format 2](ledger-format-2.md), partly superseded by [ledger-format-4](ledger-format-4.md)
 - [Ledger format 4, and a settler that writes only what changed](ledger-format-4.md)
+- [Pools, and fewer records](ledger-pools.md)
 - [Each gateway reads only what it owns](ledger-polls.md)
 - [Settlement in a child process](settler-process.md), partly superseded by [ledger-format-4](ledger-format-4.md)
 - [Refunds without the archive](refunds.md)

@@ -69,12 +69,27 @@ seals, or a seal ignores a claim. `tests/gateway/test_token_streams.py` runs che
 `screened-faults` passed every check of tokens, credit and fees, and failed one of availability: admission refused 3 requests with 429 after a gateway's fault. It ran on 2 shared cores. Whether continuations'
 recomputation caused that is not known.
 
+## Ten thousand closes at once
+
+Each close searched its scheduler's log from the request's start, and the archive for every segment since. `python -m benchmarks.ledger_traffic --gateways 200 --lost-gateways 24` crashes
+24 gateways at 2,000 requests/s on a virtual clock, which has no limit on CPU or bandwidth. Each column is one run, and includes the other gateways' ordinary traffic. It omits the closes' draws, standings and claims.
+
+| | A search per close | The adopter's index |
+|---|---|---|
+| Closes | 9,401 | 9,508 |
+| Read from the store | 2,440 MB in 72,000 calls | 126 MB in 16,600 calls |
+| Calls to the archive | 25,645 | 330 |
+| The closers' CPU | 84 s | 7.4 s |
+| Last close; longest commit of another stream | 5.7 s; 0.4 s | 5.7 s; 0.4 s |
+
+I had planned that each closer reads a lost log once. But a front end has only two or three streams per lost scheduler, so that would have read about 1 GB. Hints from the scheduler, before each
+record and with each heartbeat, would work too, but a wrong one would pay a position twice. The adopter decodes those batches anyway, and its index describes immutable data.
+A request that the index does not cover is searched as before.
+
 ## What is left
 
 - **A continuation recomputes.** On a large model that takes as long as its prompt and output did, although the members may still have their caches.
-- **Each close looks up its request,** four at a time per gateway, which searches the archive on coordinators. A third of 128 gateways would cause some 30,000 lookups; that was not run. A closer could read a lost log's last batches once instead.
 - **Only the last member's own job waits for the last edge.** If it and all members after a drawn one withhold their edges, that job is excused and paid, as it is when a scheduler's disk is lost.
 - **A new scheduler may start jobs before it sees the closer's claim,** for as long as its mirror lags. The same holds for a draw that a woken scheduler records.
 - **A front end that is lost between its seal and its close** leaves the last interim record standing, even if the scheduler wakes.
-- **Interim records are still written every 1 to 25 s,** because a stream's two halves may be one process. Placing them apart would allow 25 s throughout.
 - **A buffered answer that was sent** just before its scheduler crashed is still paid by the treasury. Only the front end knows that it was sent, and it does not learn whether that was recorded.

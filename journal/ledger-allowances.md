@@ -1,6 +1,6 @@
 # Group commit and allowances
 
-The idle timeout and the commit interval now depend on the number of gateways; see [ledger-format-4.md](ledger-format-4.md).
+The commit interval now depends on the number of gateways; see [ledger-format-4.md](ledger-format-4.md). Many gateways share [pools](ledger-pools.md).
 
 All runs: `python -m benchmarks.ledger --store etcd`, 6,000 members, three etcd nodes and every client on 2 cores that
 other work also used. Latencies are therefore high and noisy; the CPU figures are steadier.

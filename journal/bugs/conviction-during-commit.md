@@ -17,5 +17,8 @@ the requester's `spent_credit` exceeded its responses. The test is now repeated 
 
 **Remainder.** An answer can follow a conviction by up to 2 s, and normally by 0.1 s. It is then tainted, and the member's share is refunded, as for an answer that preceded the conviction. A choice is not tested again while the response is encoded, or while another choice of it commits. All choices of a non-streamed response start their commits together.
 
+It stays, because repeating every such answer would leave its honest members unpaid at each ordinary conviction. Paying them too would need the treasury to fund the repeat, and a response
+whose jobs are not those that computed it.
+
 **Tests.** `test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged` and its two neighbours in `tests/api/test_billing.py`. The script on real processes passes.
 `test_answer_is_not_sent_after_a_conviction_during_a_short_commit` is the remainder's expected failure.
