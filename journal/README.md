@@ -43,7 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Who checks, and what](audit-design.md)
 - [The window, probation and the auditor's gaps](audit-window.md), partly superseded by [claims](claims.md)
-- [Audits with one scheduler per member](claims.md)
+- [Audits with one scheduler per member](claims.md), partly superseded by [control-plane-at-scale](control-plane-at-scale.md)
 - [The CPU cost of audits](audit-cost.md)
 - [The adaptive judge](adaptive-judge.md)
 - [Independent searches against the judge](framing-searches.md)
@@ -65,6 +65,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Ledger format 4, and a settler that writes only what changed](ledger-format-4.md)
 - [Pools, and fewer records](ledger-pools.md)
 - [Each gateway reads only what it owns](ledger-polls.md)
+- [The control plane with 200 gateways](control-plane-at-scale.md)
 - [Settlement in a child process](settler-process.md), partly superseded by [ledger-format-4](ledger-format-4.md)
 - [Refunds without the archive](refunds.md)
 - [Charging only for what was sent](sent-tokens.md), partly superseded by [token-messages](token-messages.md)

@@ -1,6 +1,6 @@
 # Restarting every coordinator at once expires leases
 
-**Partly fixed:** about twice as many members keep their leases, but there is still a limit.
+**Fixed** by signed leases, after a first change that only halved the losses.
 
 **Found by** the runs at 6,000 members in [connection-storms.md](../connection-storms.md) and [scale.md](../scale.md).
 
@@ -21,7 +21,7 @@ connection for 20 to 40 s unless a renewal was late. The listener skipped queued
 It passed the test below, but lost leases in every restart, and the ranges overlap. It also leaves a member without a second coordinator, and
 slows its search for a running one. It was not kept.
 
-**Fix.** A member that lost all its connections still dials two coordinators, so a paused one delays nothing. When one handshake completes, it cancels the other, and the
+**First change.** A member that lost all its connections still dials two coordinators, so a paused one delays nothing. When one handshake completes, it cancels the other, and the
 listener skips that connection. It dials a second coordinator again after 20 s, or at once if the first closes or a renewal is late.
 
 Measured with `--processes 2 --ramp-s 10`, 2 stand-ins and 10 real members, on 3 otherwise idle cores. A coordinator gets about a third of a core.
@@ -33,14 +33,19 @@ Measured with `--processes 2 --ramp-s 10`, 2 stand-ins and 10 real members, on 3
 
 **Cost.** For 20 s after such a restart, a member whose coordinator fails needs a handshake before it can renew.
 
-**What remains** is one handshake per member, which took 80% of a coordinator's time in a profile. That host's OpenSSL is configured to prefer P-384: the server's side took
-3.5 ms, against 1.3 ms with P-256. Fixing the group in the code would override every administrator's choice, and later defaults, so it was not done. Nothing was run with 6,000 members.
+**What remained** was one handshake per member, which took 80% of a coordinator's time in a profile. That host's OpenSSL is configured to prefer P-384: the server's side took
+3.5 ms, against 1.3 ms with P-256. Fixing the group in the code would override every administrator's choice, and later defaults, so it was not done.
 
 **Not tried.** TLS session resumption needs ticket keys that survive a restart, which Python's `ssl` cannot set. A longer lease would weaken the
 bound on revocation. Handing the sockets to the new process would lose their TLS state, and would not cover a crash.
 
-**Until it is fixed,** restart coordinators one at a time, as the operator guide says. A member refuses work only until its next lease; in every
-finished run, all regained one.
+**Fix.** A node without a connection asks for a [signed lease](../../docs/trust.md#trust-leases), in plain TCP and ahead of the queued handshakes. It costs one signature, whatever
+the TLS group. Handshakes also run in [four threads](../control-plane-at-scale.md#start-up). I rejected leases from gateways, which would let a co-op work without any coordinator.
 
-**Tests.** `tests/coordinator/test_restart.py`, with two expected failures. One is the original case, twelve handshakes at once: a member's second
-handshake can begin before its first one ends.
+With `--members 6000 --models 2 --phases restart` on 4 cores, both coordinators were killed and restarted once. No lease was lost, although only 2,150 members had a connection after 25 s, and the
+last after about 70 s. The simulated members dialled at most 64 at once, so the coordinators' own queues stayed short.
+
+**Limits.** A node must reconnect within 90 s. Until it has, placement does not see it, and takes a member for offline after 12 s.
+
+**Tests.** `tests/coordinator/test_restart.py` and `tests/trust/test_signed_lease.py`. The expected failure for twelve handshakes at once required that no member's second handshake precede another's first.
+Its replacement allows no handshake at all, and requires all twelve to keep their leases and to learn of a revocation.
