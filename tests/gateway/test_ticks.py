@@ -43,7 +43,7 @@ async def test_tokens_of_all_links_and_a_heartbeat_reply_leave_at_the_end_of_the
     sent, first, second = await create_outboxes(2, 500)
     await asyncio.sleep(0.1)
     first.add_token(1, 10, b"a", math.inf)
-    await asyncio.sleep(ticks.get_heartbeat_delay_s())
+    await asyncio.sleep(ticks.get_heartbeat_delay_s(0))
     first.add_reply(reply := messages.HeartbeatReply(1, True))
     first.add_token(1, 11, b"b", math.inf)
     second.add_token(2, 20, b"c", math.inf)
@@ -104,10 +104,14 @@ async def test_busy_front_end_sends_a_heartbeat_per_tick_and_keeps_its_lease(cpu
         )
 
     link.handle_connect(channel := SimpleNamespace(send=answer_heartbeat))
-    with mock.patch.object(scheduler_links, "get_heartbeat_delay_s", lambda: ticks.get_heartbeat_delay_s() + lag_s):
+    with mock.patch.object(
+        scheduler_links, "get_heartbeat_delay_s", lambda phase_s: ticks.get_heartbeat_delay_s(phase_s) + lag_s
+    ):
         await asyncio.sleep(5)
         for _ in range(100):
             await asyncio.sleep(0.1)
             assert not link.is_paused()
     assert np.diff(times_s[-6:]) == pytest.approx([expected_gap_s] * 5)
+    phase_s = ticks.select_phase_s("front end", "scheduler")
+    assert (times_s[-1] + ticks.HEARTBEAT_LEAD_S - phase_s + 0.01) % expected_gap_s == pytest.approx(0.01) or lag_s
     await links.close()

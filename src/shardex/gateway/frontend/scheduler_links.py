@@ -28,14 +28,16 @@ from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
 from shardex.gateway.streams.ticks import (
     MAX_TICK_S,
+    PHASES_S,
     LoadMeter,
     compute_tick_s,
     get_heartbeat_delay_s,
     precedes_busy_tick,
+    select_phase_s,
 )
 from shardex.ledger.records import RequestRecord
 from shardex.node.runtime import Node
-from shardex.tasks import start_task
+from shardex.tasks import run_together, start_task
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Message
 from shardex.transport.pool import ConnectionPool
@@ -272,12 +274,13 @@ class SchedulerLinks:
         self._node = node
         self._scheduler = scheduler
         self._links: dict[str, SchedulerLink] = {}  # By gateway ID, without this one's.
+        self._links_by_phase: dict[float, list[SchedulerLink]] = {phase_s: [] for phase_s in PHASES_S}
         self._stop_error: UnavailableError | None = None
         self._local = local = SchedulerLink(node.trust, scheduler, True, self._get_tick_s)
         local.handle_connect(connect_in_memory(node.node_id, local.handle_message, scheduler.handle_message))
         self._tick_s = 0.0
         self._pool = ConnectionPool(node.endpoint, Role.GATEWAY, self._add_connection)
-        self._heartbeats = start_task(self._check_links())
+        self._heartbeats = start_task(run_together(*map(self._check_links, PHASES_S)))
         for message_type in messages.SCHEDULER_MESSAGE_TYPES:
             node.endpoint.on_message(message_type, self._handle_message, Role.GATEWAY)
         node.registry.services.add_listener(lambda *_: self._update_addresses())
@@ -293,6 +296,7 @@ class SchedulerLinks:
             return self._local
         if gateway_id not in self._links:
             self._links[gateway_id] = SchedulerLink(self._node.trust, self._scheduler, False, self._get_tick_s)
+            self._links_by_phase[select_phase_s(self._node.node_id, gateway_id)].append(self._links[gateway_id])
         return self._links[gateway_id]
 
     def require_running(self) -> None:
@@ -330,12 +334,13 @@ class SchedulerLinks:
     def _handle_message(self, connection: Connection, message: Message) -> None:
         self.get_link(connection.peer_id).handle_message(connection, cast(messages.SchedulerMessage, message))
 
-    async def _check_links(self) -> NoReturn:
+    async def _check_links(self, phase_s: float) -> NoReturn:
         meter, may_write = LoadMeter(), True
         while True:
-            self._tick_s = compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
+            if not phase_s:
+                self._tick_s = compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
             may_skip = may_write and meter.is_busy() and self._tick_s == MAX_TICK_S  # Never two in a row.
-            may_write = not may_skip or precedes_busy_tick()
-            for link in self._links.values():
+            may_write = not may_skip or precedes_busy_tick(phase_s)
+            for link in self._links_by_phase[phase_s]:
                 link.check_liveness(may_write)
-            await asyncio.sleep(get_heartbeat_delay_s())
+            await asyncio.sleep(get_heartbeat_delay_s(phase_s))

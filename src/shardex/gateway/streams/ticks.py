@@ -3,8 +3,9 @@
 - A **tick** grows with a gateway's open streams. An idle gateway has none, and sends at once.
 - It is twice as long while the event loop takes over BUSY_CPU_SHARE of a core, where the alternative is to refuse.
 - A first token never waits, and neither does one that the wait would make late.
-- Ticks are MAX_TICK_S times a power of two, and end at its multiples in Unix time. So a front end receives the
-  tokens of all its schedulers together, and wakes once for them. A wrong clock only loses that gain.
+- Ticks are MAX_TICK_S times a power of two, and end at its multiples in Unix time, plus one of a few **phases** that
+  depends on the link. So a gateway wakes once for many links, yet no second's tokens block its loop in one burst.
+  A wrong clock only loses that gain.
 - Heartbeats leave HEARTBEAT_LEAD_S before the end of a tick. They carry the acknowledgements, and their replies share
   the tick's write. A busy event loop sends only those before its doubled ticks. So a link has one write per tick in
   each direction. See journal/gateway-cpu.md.
@@ -15,7 +16,7 @@ import math
 import time
 from collections.abc import Callable
 
-from shardex.clock import get_tick_delay_s
+from shardex.clock import compute_phase, get_tick_delay_s
 from shardex.gateway.streams.messages import HEARTBEAT_INTERVAL_S
 
 MAX_UNPACED_STREAM_COUNT = 16
@@ -25,6 +26,7 @@ MAX_BUSY_TICK_S = 2 * MAX_TICK_S
 BUSY_CPU_SHARE = 0.35
 CPU_WINDOW_S = 2.0
 DELIVERY_TIME_S = 0.25  # From the end of a tick to the client, with the waits for two busy event loops.
+PHASES_S = tuple(index * MAX_BUSY_TICK_S / 4 for index in range(4))
 HEARTBEAT_LEAD_S = 0.125
 MAX_REPLY_DELAY_S = 0.25  # Of a heartbeat's reply. It must arrive before the next heartbeat is due.
 
@@ -37,15 +39,19 @@ def compute_tick_s(stream_count: int) -> float:
     return math.ldexp(MAX_TICK_S, min(0, exponent))
 
 
-def get_heartbeat_delay_s() -> float:
+def select_phase_s(frontend_id: str, scheduler_id: str) -> float:
+    return PHASES_S[int(len(PHASES_S) * compute_phase(frontend_id + scheduler_id))]
+
+
+def get_heartbeat_delay_s(phase_s: float) -> float:
     """Return the time until the next heartbeat. It has a minimum, because a timer may fire early."""
     min_delay_s = HEARTBEAT_INTERVAL_S / 4
-    return min_delay_s + get_tick_delay_s(HEARTBEAT_INTERVAL_S, time.time() + HEARTBEAT_LEAD_S + min_delay_s)
+    return min_delay_s + get_tick_delay_s(HEARTBEAT_INTERVAL_S, time.time() - phase_s + HEARTBEAT_LEAD_S + min_delay_s)
 
 
-def precedes_busy_tick() -> bool:
+def precedes_busy_tick(phase_s: float) -> bool:
     """Return whether a heartbeat that is sent now is the last before the end of the longest tick."""
-    return get_tick_delay_s(MAX_BUSY_TICK_S, time.time() - HEARTBEAT_LEAD_S) <= HEARTBEAT_INTERVAL_S
+    return get_tick_delay_s(MAX_BUSY_TICK_S, time.time() - phase_s - HEARTBEAT_LEAD_S) <= HEARTBEAT_INTERVAL_S
 
 
 class LoadMeter:
@@ -64,9 +70,10 @@ class LoadMeter:
 
 
 class Ticker:
-    """One timer for all of a gateway's links."""
+    """One timer for all of a gateway's links with one phase."""
 
-    def __init__(self, count_streams: Callable[[], int]) -> None:
+    def __init__(self, count_streams: Callable[[], int], phase_s: float = 0.0) -> None:
+        self._phase_s = phase_s
         self._count_streams = count_streams
         self._callbacks: list[Callable[[], None]] = []
         self._ends_at_s = 0.0  # On the event loop's clock.
@@ -77,7 +84,7 @@ class Ticker:
         """Call `callback` once, at the end of the tick."""
         if not self._callbacks:
             if tick_s := compute_tick_s(self._count_streams()):
-                delay_s = get_tick_delay_s(2 * tick_s if self._meter.is_busy() else tick_s, time.time())
+                delay_s = get_tick_delay_s(2 * tick_s if self._meter.is_busy() else tick_s, time.time() - self._phase_s)
                 self._ends_at_s = self._loop.time() + delay_s
                 self._loop.call_later(delay_s, self._end_tick)
             else:

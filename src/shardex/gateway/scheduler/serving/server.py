@@ -29,7 +29,7 @@ from shardex.gateway.selector import TokenSelector
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel, FailureKind
-from shardex.gateway.streams.ticks import Ticker
+from shardex.gateway.streams.ticks import PHASES_S, Ticker, select_phase_s
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
@@ -63,7 +63,7 @@ class StreamServer(SchedulerStatus):
         self.open_count = 0
         self._frontends: dict[Channel, _Frontend] = {}
         self._peer_frontends = collections.defaultdict[str, list[_Frontend]](list)  # By gateway ID.
-        self._ticker = Ticker(lambda: self.open_count)
+        self._tickers = {phase_s: Ticker(lambda: self.open_count, phase_s) for phase_s in PHASES_S}
         self._process_id = engine.writer.process_id
         self._fair_share = FairShare()
         self._refusals = refusals = RefusalShares()
@@ -80,7 +80,8 @@ class StreamServer(SchedulerStatus):
 
     def handle_message(self, channel: Channel, message: messages.FrontendMessage) -> None:
         if (frontend := self._frontends.get(channel)) is None:
-            frontend = self._frontends[channel] = _Frontend(channel, self._ticker)
+            ticker = self._tickers[select_phase_s(channel.peer_id, self._node.node_id)]
+            frontend = self._frontends[channel] = _Frontend(channel, ticker)
             self._peer_frontends[channel.peer_id].append(frontend)
         frontend.silent_sweep_count = 0
         if isinstance(message, messages.AcknowledgeTokens):
