@@ -24,7 +24,7 @@ FILLED_STEP_SHARE = 0.25  # A chain whose streams take this long to compute is p
 FRAME_BUDGET_SHARE = 0.35  # The token budget: more streams are divided among frames, which overlap along the chain.
 MAX_STEP_SHARE = 0.85  # No stream is admitted beyond it.
 TARGET_STEP_SHARE = 0.72  # Beyond it, the route is slow.
-TARGET_DELAY_SHARE = 0.5  # Of a remote route. With the token budget, it is MAX_STEP_SHARE.
+REMOTE_TARGET_STEP_SHARE = 0.82  # Refusals would not shorten much of a remote route's delay.
 # Shares of a first token's timeout.
 FILLED_PROMPT_SHARE = 0.15
 MAX_FIRST_PROMPT_SHARE = 0.85  # For an account with no prompt waiting, so that a flood cannot lock it out.
@@ -246,8 +246,10 @@ class RouteLoad:
         slack_s = min([job.step_slack_s for job in self.streams], default=math.inf)
         step_pressure = (self.latency_s - slack_s) / (TARGET_STEP_SHARE * self.costs.token_interval_s)
         self.is_slow = step_pressure > 1
-        if self.is_remote:  # Its own work and its prompts delay no other route.
-            self.pressure = max(0.0, self.step_delay_s - slack_s) / (TARGET_DELAY_SHARE * self.costs.token_interval_s)
+        if self.is_remote:  # Its prompts delay no other route.
+            self.pressure = max(0.0, self.latency_s - slack_s) / (
+                REMOTE_TARGET_STEP_SHARE * self.costs.token_interval_s
+            )
         else:
             self.pressure = max(0.0, step_pressure, prompt_share / TARGET_PROMPT_SHARE)
         if self.prompts or self.streams:
