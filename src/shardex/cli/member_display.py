@@ -38,7 +38,7 @@ async def show_member(member: "Member") -> None:
                 table = Table.grid(padding=(0, 2))
                 for label, value in list_status_lines(member, credit).items():
                     table.add_row(Text(label, "bold"), Text(value))
-                live.update(table, refresh=True)
+                await asyncio.to_thread(live.update, table, refresh=True)  # A terminal that is not read blocks it.
                 await asyncio.sleep(REFRESH_INTERVAL_S)
 
     await run_together(poll_credit(), refresh_display())
