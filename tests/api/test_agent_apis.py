@@ -202,7 +202,7 @@ async def test_options_reach_the_engine(model, engine, responses, messages):
 
 
 @local_or_remote
-async def test_errors_have_the_shape_of_their_api(model, engine, responses, messages):
+async def test_errors_have_the_shape_of_their_api(model, packed_model, engine, responses, messages):
     engine.scripts = [[OverloadedError("full")], [400, RevokedError("revoked now")]] * 2
     with pytest.raises(openai.RateLimitError):
         await create_response(responses, True)
@@ -213,8 +213,9 @@ async def test_errors_have_the_shape_of_their_api(model, engine, responses, mess
     assert (caught.value.body["type"], caught.value.body["error"]["type"]) == ("error", "rate_limit_error")
     with pytest.raises(anthropic.APIStatusError, match="revoked now"):
         await create_message(messages, True)
+    long_text = "ba " * packed_model.manifest.content.architecture.context_length
     with pytest.raises(anthropic.BadRequestError, match="prompt is too long"):
-        await create_message(messages, True, max_tokens=1 << 20)
+        await create_message(messages, True, messages=[{"role": "user", "content": long_text}])
 
 
 async def test_unknown_key_is_refused_in_the_shape_of_messages(gateway):

@@ -137,8 +137,10 @@ def test_scored_prompt_may_fill_the_context(client, directory, compute_logits):
     (choice,) = client.completions.create(max_tokens=1, extra_body={"return_token_ids": True}, **options).choices
     expected = compute_logits(prompt).log_softmax(1)[range(len(prompt)), prompt[1:] + choice.token_ids]
     assert len(prompt) > 2048 and choice.logprobs.token_logprobs[1:] == pytest.approx(expected.tolist(), abs=1e-3)
+    response = client.completions.create(**options | {"prompt": prompt[:2047]}, max_tokens=2)
+    assert (response.usage.total_tokens, response.choices[0].finish_reason) == (2048, "length")
     with pytest.raises(openai.BadRequestError, match="limit of full verification"):
-        client.completions.create(**options | {"prompt": prompt[:2047]}, max_tokens=2)
+        client.completions.create(**options | {"prompt": prompt[:2048]}, max_tokens=2)
     with pytest.raises(openai.BadRequestError, match="scored prompts"):
         client.completions.create(max_tokens=1, n=128, **options)
 

@@ -30,7 +30,7 @@ class Failover:
 
     def __init__(self, model):
         self.source = mock.Mock(model=model, committed_count=300, members=[*map(create_member, "abcd")])
-        self.source.ticket.ticket_id = TICKET_ID
+        self.source.ticket.ticket_id, self.source.reserved_count = TICKET_ID, 400
         self.members = [self.source.members[0], create_member("r"), *self.source.members[2:]]
         self.attempt = mock.Mock(members=self.members, ended=asyncio.get_running_loop().create_future())
         node = mock.Mock()
