@@ -20,6 +20,7 @@ from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpi
 from shardex.gateway.frontend import server
 from shardex.gateway.frontend.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.frontend.output import OutputBuffer
+from shardex.gateway.frontend.token_stream import TokenStream
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
 from shardex.gateway.scheduler.running.generation import MAX_UNFUNDED_DURATION_S, Generation
@@ -688,3 +689,21 @@ async def test_output_that_cannot_be_decoded_costs_nothing(monkeypatch, exchange
     (await exchange.send_request(stream=is_streamed)).emit_tokens(TOKEN_COUNT)
     assert (await exchange.read_response()).startswith(b"HTTP/1.0 400")
     assert await exchange.wait_for_paid_count() == 0
+
+
+async def test_record_that_arrives_with_a_streams_failure_is_not_dropped(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.OUTAGE_TIMEOUT_S", 1)
+    is_recorded, flush_output = asyncio.Event(), TokenStream._flush_output
+
+    async def flush_late(stream):
+        await is_recorded.wait()
+        await flush_output(stream)
+
+    monkeypatch.setattr(TokenStream, "_flush_output", flush_late)
+    async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, stream=True)):
+        await time_out_ledger(exchange.engine)
+        await asyncio.sleep(0.1)
+    await wait_until(lambda: not exchange.engine.unrecorded_count)
+    await asyncio.sleep(0.1)
+    is_recorded.set()
+    assert b'"credit":5' in await exchange.read_response()

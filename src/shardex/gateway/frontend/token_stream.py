@@ -195,6 +195,8 @@ class TokenStream:
             case messages.StreamStarted() if machine.apply_event(Event.START):
                 self._request_id, self._process_id = message.request_id, message.process_id
                 self._on_request_id(message.request_id, True)
+            case messages.StreamRecorded():  # It may arrive before `run` has returned.
+                self.record = message.record
             case messages.AttemptStarted():
                 self._attempts.append(AttemptCheckpoint(message.ticket))
             case messages.EndOutput() if machine.apply_event(Event.END):
