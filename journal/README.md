@@ -48,6 +48,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The adaptive judge](adaptive-judge.md)
 - [Independent searches against the judge](framing-searches.md)
 - [Judging mixtures of experts](expert-routing.md)
+- [gpt-oss, GLM-4.5-Air, GGUF files and the speed of experts](expert-families.md)
 - [Measuring P4 against cheating strategies](cheating-strategies.md)
 - [Strategies designed from the documentation alone](docs-only-strategies.md)
 - [Followers that compute nothing](coalitions.md)

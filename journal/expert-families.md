@@ -1,0 +1,111 @@
+# gpt-oss, GLM-4.5-Air, GGUF files and the speed of experts
+
+The models that suit CPUs best have 3 to 13 billion active parameters, and most could not be published. No trained mixture of experts
+was available, so everything here ran on generated weights, except for the GGUF files of SmolLM2-135M.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Dense layers among experts | The manifest lists them. For the routing digests, such a layer runs the first experts, by a margin that is no tie. So neither the wire nor `audit/routing.py` changed. | Digests only for routed layers: every offset of an edge would depend on the list. |
+| MXFP4 in a block's file | OpenAI's own tensors, so that transformers reads what `fetch` writes. | One matrix per expert: `fetch` would convert back. |
+| gpt-oss with bfloat16 experts | Refused. | Those tensors are transposed, so `--quantize` would have skipped most of the model. |
+| Sinks in the kernels | The running softmax starts with the sink as its maximum and 1 as its sum. | |
+| Sinks in the judge | A key without error. The test of stability ignored an equal shift of all scores, which beside a sink is a threshold. | |
+| GLM's near ties | The judge searches the sigmoid plus its offset, which is what selects. | The logits do not order the experts. |
+| GGUF weights | Read in place, row by row. Types without a kernel become Q8_0. | A converted copy doubles the disk space. Kernels for K-quants were not built. |
+| `tekken.json` | Translated here, with a template for version 11. | mistral-common needs NumPy below 2.4 on Python 3.11. |
+
+The manifests of the seven generated families of `tests/model/checkpoints.py`, plain and in Q4, were byte for byte the same before and after the new families.
+
+## Checks against other programs
+
+- llama.cpp's converter, from llama-cpp-python 0.3.38, wrote SmolLM2-135M and generated Llama 3, Qwen3, Qwen3-MoE, gpt-oss and GLM checkpoints.
+  Every tensor and the architecture equalled the original's. It refused the generated Qwen2's tokenizer, so only the tests' own writer covers that family.
+- The vocabularies of GPT-2, Llama 3 and Qwen2 gave llama.cpp's tokens for all 47 of its test strings, and SmolLM2's gave the original's for 100,000 characters. No real vocabulary of
+  `gpt-4o`, `glm4` or `tekken` in a GGUF file was available.
+- With mistral-common's `tekken_240911.json` relabelled as version 11, 300 random conversations with tools had mistral-common's tokens.
+
+## Honest members
+
+`benchmarks.tolerance.honest` at `d25bb0b8`, with the options in [the manual](../docs/tolerance.md), and nine members per input. The models come from
+`tests.model.checkpoints.write_standin_like`, and have one layer of experts per block. The run cached the reference's widened weights, which changes no result.
+
+| | Comparisons | Convicted | Unverified: `zero_update`; `amplification`; others | Largest natural score |
+|---|---|---|---|---|
+| gpt-oss | 1,031,427 | 0 | 1,208; 0; 0 | 1.1e-4 |
+| GLM | 1,031,427 | 0 | 3,240; 1,565; 0 | 8.3e-5 |
+
+In 30,051 comparisons of each, the router had an exact tie at every position. No input needed more than one noisy run. The directed searches of
+[framing-searches.md](framing-searches.md) are written for Llama, and were not repeated against sinks or clamps.
+
+`benchmarks.tolerance.experts FAMILY --request-count 10` at `c279d741`, with 4 layers per block and 1,366 positions:
+
+| | Honest jobs; with a flip; convicted or undecided | Honest spans; suspended | One expert fewer: convicted; smallest score |
+|---|---|---|---|
+| gpt-oss, 4 of 32 | 40; 7; 0 | 20; 0 | 8 of 8; 0.085 |
+| GLM, 8 of 128 | 40; 5; 0 | 20; 0 | 8 of 8; 0.039 |
+
+The first generated gpt-oss had biases as large as its signals, so one router's nearest "tie" was 0.33 apart, and the judge rightly convicted the test's honest swap.
+
+## Speed
+
+`benchmarks.experts SHAPE --layer-count 6` at `c279d741`, in tokens/s, as shardex / llama.cpp. The 3 cores were threads of a busy 2.8 GHz Xeon, each with about
+90 GFLOP/s. Both engines skip the last layer's experts for a prompt, and shardex also skips its attention. llama.cpp is a native build from llama-cpp-python 0.3.38.
+
+| Shape | The host's load | 1 stream | Its limit | 16 streams | Prompt of 512 |
+|---|---|---|---|---|---|
+| Qwen3-30B-A3B | 73 to 88 | 83 / 64 | 140 | 178 / 110 | 418 / 174 |
+| | | 69 / 56 | 136 | 161 / 102 | 358 / 159 |
+| | | 86 / 62 | 180 | 181 / 104 | 430 / 193 |
+| | 25 | 85 / 65 | 158 | 194 / 113 | 444 / 184 |
+| | | 87 / 62 | 131 | 204 / 107 | 429 / 198 |
+| | | 89 / 50 | 137 | 183 / 96 | 413 / 184 |
+| gpt-oss-20b | 32 to 73 | 35 / 24 | 52 | 92 / 36 | 168 / 52 |
+| | | 35 / 25 | 32, a disturbed run | 88 / 37 | 178 / 58 |
+| | 26 to 33 | 40 / 23 | 53 | 107 / 35 | 180 / 59 |
+| | | 43 / 22 | 64 | 100 / 35 | 194 / 61 |
+| | | 41 / 22 | 58 | 113 / 37 | 223 / 59 |
+
+Before the first change below, two runs with 4 layers gave Qwen's 16 streams only 1.2 and 1.4 times llama.cpp's rate. The change explains just part of the difference; the rest is the host's noise.
+
+Each change by itself, with 4 layers and processes that took turns pass by pass. Cells are the median ratio of times for one stream, 16 streams and 256 prompt rows:
+
+| Change | Qwen | gpt-oss | |
+|---|---|---|---|
+| Tasks cover the groups that were routed, not the most that a pass can have, and shrink towards the end | 0.97, 0.96, 0.89 | 1.00, 0.97, 0.91 | Kept. It was measured on top of the next row. |
+| Four panels in turn, 64 channels at a time | 0.99, 0.98, 0.98 | 0.98, 1.01, 1.04 | Dropped. |
+| The same with 32 channels | One stream: 0.94 on one thread and 0.97 on three, with the first change | | `experiments/kernels/interleaved-panels.patch` |
+
+One core read 6 to 7 GB/s from one stream of addresses and 12 from thirteen, and a C version of the tile gained 15 to 25% from four streams. The guess was that the kernel would too. It gained
+a third of that, probably because each group then costs a call. Its sums would also grow 8 times longer, which uses up part of the drift bound.
+
+What keeps one stream from 1.3 times the limit, for 4 layers of Qwen's shape:
+
+- Decoding Q4 takes three instructions per 16 weights. A core decodes 13 to 16 GB/s from its cache and reads 11 to 14, but does both at only 7 to 10.
+- Three threads run the products 2.2 to 2.3 times as fast as one.
+- Of 8.6 ms per pass, 0.9 are Python and the head, including 0.4 for the routing digests, and 0.7 are the router and the small operations.
+
+`benchmarks.kernels` gave all streams the same token, which would have sent them to the same experts. Each now has its own.
+
+### A whole model
+
+One run of `benchmarks.experts_coop`, with the kernels of `c279d741`: gpt-oss-20b's shape from a 12 GB GGUF file, four members, 40 ms round trips and 20 Mbit/s, no drafts. All nodes shared 3 cores.
+
+| Prompt | First token, s | Per token, s |
+|---|---|---|
+| 24 tokens, four requests | 2.04, 1.50, 1.31, 1.29 | 0.345, 0.258, 0.267, 0.259 |
+| 1,155 tokens | 32.8 | 0.349 |
+
+All four members stayed active. The co-op served 689 s after its start. About 6 minutes of that were the publisher's: the reference widens 110 million MXFP4 weights per second, and the sample that measures
+the hidden states runs most experts of 21 layers.
+
+## Qwen3.5 and Qwen3-Next are not built
+
+Their recurrent state is 2 MiB per layer, and `KvCache.truncate` and `share_prefix` take any position.
+
+| Option | Obstacle |
+|---|---|
+| A snapshot per page, or a log of the recurrence's inputs | 24 to 32 KiB per position and layer, against 2 KiB for their attention layers. |
+| Sparse snapshots, and recomputing from the block's input | The recomputation may flip a near tie that the member has committed to, so it needs pinned routing in the kernels. |
+| A short log for rollbacks, and prefixes only at snapshots | The most promising. The scheduler must then quote prefixes at those positions, and reserve the snapshots' memory. |
