@@ -45,6 +45,11 @@ the TLS group. Handshakes also run in [four threads](../control-plane-at-scale.m
 With `--members 6000 --models 2 --phases restart` on 4 cores, both coordinators were killed and restarted once. No lease was lost, although only 2,150 members had a connection after 25 s, and the
 last after about 70 s. The simulated members dialled at most 64 at once, so the coordinators' own queues stayed short.
 
+**Review.** The first version was signed with the coordinator's own key, and a node accepted any ID in its last list of coordinators. That list is rows of the store. So for 90 s
+after losing its connections, a node accepted leases, and forged revocations, from a coordinator of the previous authority, from one whose row a restore had brought back,
+or from any key that a compromised gateway had written there. The authority now signs. Connections that sent nothing had also bypassed the listener's bounded queue,
+and one host could take every slot.
+
 **Limits.** A node must reconnect within 90 s. Until it has, placement does not see it, and takes a member for offline after 12 s.
 
 **Tests.** `tests/coordinator/test_restart.py` and `tests/trust/test_signed_lease.py`. The expected failure for twelve handshakes at once required that no member's second handshake precede another's first.

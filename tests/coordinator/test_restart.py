@@ -9,7 +9,10 @@ from shardex.errors import UnavailableError
 from shardex.node import link
 from shardex.node.directory import SavedTrust
 from shardex.transport.messages import NodeAddress
-from shardex.trust.revocation import Revocation, RevocationKind
+from shardex.transport.tls import Credentials
+from shardex.trust.identity import Identity
+from shardex.trust.revocation import Revocation, RevocationKind, sign_revocation
+from shardex.trust.signed_lease import sign_lease
 from shardex.trust.state import LEASE_DURATION_S, TrustState
 from tests.support import wait_until
 from tests.virtual_time import run_in_virtual_time
@@ -93,6 +96,52 @@ async def test_member_that_stays_unconnected_loses_its_lease(start_restart, monk
     member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S
     await member.link._renew_with_any()
     assert not member.trust.has_lease
+
+
+async def request_lease_after_expiry(member):
+    get_time_s = member.trust.get_time_s
+    member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S
+    await member.link._try_signed_lease()
+    return member.trust.has_lease
+
+
+async def test_coordinator_of_the_previous_authority_grants_no_lease(start_restart):
+    restart = await start_restart(1)
+    (member,) = restart.members
+    assert await request_lease_after_expiry(member)
+    restart.plane.operator.rotate_authority()
+    authority_pem = (restart.plane.operator.path / "authority.pem").read_text()
+    member.endpoint.set_credentials(Credentials(authority_pem, member.directory.certificate_path))
+    assert not await request_lease_after_expiry(member)
+
+
+async def test_listed_coordinator_without_the_authoritys_key_grants_no_lease(start_restart, monkeypatch):
+    (member,), identity = (await start_restart(1)).members, Identity.generate()
+    member.link._coordinators = [NodeAddress(identity.node_id, "127.0.0.1", 1)]
+    call = mock.AsyncMock(side_effect=lambda host, port, request, timeout_s: sign_lease(request, [], identity))
+    monkeypatch.setattr(link, "call_plainly", call)
+    assert not await request_lease_after_expiry(member)
+    assert call.called
+
+
+async def test_delayed_signed_lease_counts_from_its_request(start_restart, monkeypatch):
+    (member,), call_plainly = (await start_restart(1)).members, link.call_plainly
+
+    async def call_with_delay(*arguments):
+        answer, get_time_s = await call_plainly(*arguments), member.trust.get_time_s
+        member.trust.get_time_s = lambda: get_time_s() + 4
+        return answer
+
+    monkeypatch.setattr(link, "call_plainly", call_with_delay)
+    assert await request_lease_after_expiry(member)
+    assert member.trust.lease_remaining_s <= LEASE_DURATION_S - 4
+
+
+async def test_store_that_lacks_a_known_revocation_grants_no_signed_lease(start_restart):
+    """The member must connect instead, and so returns the revocation to a restored store."""
+    (member,) = (await start_restart(1)).members
+    member.trust.add_revocations([sign_revocation(Revocation(RevocationKind.SIGNER, "0" * 64), Identity.generate())])
+    assert not await request_lease_after_expiry(member)
 
 
 async def test_second_connection_follows_after_its_delay(start_restart, monkeypatch):

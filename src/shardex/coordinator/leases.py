@@ -30,7 +30,7 @@ from shardex.trust.revocation import (
 logger = logging.getLogger(__name__)
 
 READ_INTERVAL_S = 0.2
-MAX_PENDING_SIGNED_LEASE_COUNT = 8192
+_SIGNED_LEASES = object()  # They share one waiter, so calls that time out leave nothing behind.
 _RESTORED_REASON = "convicted before the store was restored from a backup or an older disk, which lacks the evidence"
 
 
@@ -69,17 +69,17 @@ class LeaseService:
         self.requested_at_s: dict[Connection, float] = {}  # Each open connection's latest lease request.
         self._endpoint = endpoint
         self._registry = registry
-        self._authority_id = authority.node_id
+        self._authority = authority
         self._log = RevocationLog(authority)
         self._logged_state = (0, 0)
         self._waiters: dict[object, asyncio.Future[UnavailableError | None]] = {}
-        self._pending_signed_count = 0
         self._has_waiters = asyncio.Event()
         self._restore_lock = asyncio.Lock()
         registry.revocations.add_listener(self._push_new_revocations)
         registry.convictions.add_listener(self._push_new_revocations)
         endpoint.on_request(RenewLease, self._renew_lease, *ENROLLED_ROLES)
         endpoint.on_request(RestoreRevocations, self._handle_restore, *ENROLLED_ROLES)
+        endpoint.on_plain_call(self._grant_signed_lease)
 
     async def run(self, saved_revocations: list[SignedRevocation]) -> NoReturn:
         """`saved_revocations`, from this coordinator's disk, are in the store before the first lease is granted."""
@@ -107,20 +107,14 @@ class LeaseService:
             await asyncio.sleep(get_tick_delay_s(READ_INTERVAL_S, time.time()))
             await self._has_waiters.wait()
 
-    async def grant_signed_lease(self, identity: Identity, request: bytes) -> bytes:
-        """Answer a node that waits for its handshake. Anyone may ask, since revocations are public."""
+    async def _grant_signed_lease(self, request: bytes) -> bytes:
+        """Answer a node that waits for its handshake. Anyone may ask; see docs/threat-model.md."""
         set_digest = signed_lease.decode_set_digest(request)
-        if self._pending_signed_count >= MAX_PENDING_SIGNED_LEASE_COUNT:
-            raise OverloadedError(f"{MAX_PENDING_SIGNED_LEASE_COUNT} signed leases are pending")
-        self._pending_signed_count += 1
-        try:
-            await self._wait_for_read(object())
-        finally:
-            self._pending_signed_count -= 1
+        await self._wait_for_read(_SIGNED_LEASES)
         missing = self._log.get_missing(set_digest)
         if missing is None or len(missing) > signed_lease.MAX_REVOCATION_COUNT:
             raise UnavailableError("the node's revocations differ too much for a signed lease")
-        return signed_lease.sign_lease(request, missing, identity)
+        return signed_lease.sign_lease(request, missing, self._authority)
 
     async def _expire_access(self) -> None:
         if any(counts := await expire_uncertain_access(self._registry)):
@@ -142,7 +136,7 @@ class LeaseService:
         return LeaseGrant(self._log.entries if missing is None else missing, missing is None, coordinators)
 
     async def _wait_for_read(self, caller: object) -> None:
-        self._waiters[caller] = waiter = asyncio.get_running_loop().create_future()
+        waiter = self._waiters.setdefault(caller, asyncio.get_running_loop().create_future())
         self._has_waiters.set()
         if failure := await asyncio.shield(waiter):
             raise UnavailableError(f"the coordinator cannot read the store: {failure}")
@@ -179,7 +173,7 @@ class LeaseService:
         async with self._restore_lock:
             missing = {signed for signed in request.revocations if not self._registry.has_revocation(signed.revocation)}
             for signed in missing:
-                verify_revocation(signed, self._authority_id)
+                verify_revocation(signed, self._authority.node_id)
             await self._restore_revocations([signed.revocation for signed in missing])
 
     async def _restore_revocations(self, revocations: list[Revocation]) -> None:

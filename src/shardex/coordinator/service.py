@@ -1,7 +1,5 @@
 """Wires up the coordinator."""
 
-import functools
-
 from shardex.accounting.service import create_reader, serve_archive
 from shardex.coordinator.accounts import AccountService
 from shardex.coordinator.admission import AdmissionService
@@ -39,7 +37,6 @@ async def run_coordinator(node: Node) -> None:
     AccountService(endpoint, registry, create_reader(node.store, registry, endpoint), api_authority_pem)
     enrolment = EnrolmentService(endpoint, registry, authority, node.directory.authority_path.read_text())
     leases = LeaseService(endpoint, registry, authority.identity)
-    endpoint.on_plain_call(functools.partial(leases.grant_signed_lease, node.identity))
     writer = MemberRowWriter(registry.members)
     serve_archive(endpoint, node.data_directory)
     settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)

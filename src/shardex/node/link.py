@@ -56,6 +56,7 @@ class CoordinatorLink:
     ) -> None:
         self.pool = ConnectionPool(endpoint, Role.COORDINATOR, self._handle_connect)
         self.last_error = ""  # Why the last renewal failed; empty if it succeeded.
+        self._endpoint = endpoint
         self._trust = trust
         self._directory = directory
         self._seeds = seeds
@@ -65,6 +66,7 @@ class CoordinatorLink:
         self._has_been_connected = False
         self._single_until_s = 0.0  # Until then, no second coordinator is dialled unless the first one fails.
         self._renewed_at_s = -math.inf  # Through a connection.
+        self._failed_lease_address: NodeAddress | None = None  # The last that gave no signed lease.
         self._failed_at_s: dict[str, float] = {}
         self._unresponsive_ids: set[str] = set()
         self._renewing_connections: set[Connection] = set()
@@ -190,13 +192,19 @@ class CoordinatorLink:
         addresses = [each for each in self._coordinators if not trust.is_service_revoked(each.node_id)]
         if not (addresses and is_recent and trust.lease_remaining_s < SIGNED_LEASE_MARGIN_S):
             return
-        address, request = random.choice(addresses), create_lease_request(trust.set_digest)
+        # A silent coordinator takes CALL_TIMEOUT_S, so the next attempt must go to another.
+        address = random.choice([each for each in addresses if each != self._failed_lease_address] or addresses)
+        request = create_lease_request(trust.set_digest)
         requested_at_s = trust.get_time_s()
         try:
             answer = await call_plainly(address.host, address.port, request, CALL_TIMEOUT_S)
-            trust.add_revocations(verify_lease(request, answer, address.node_id))
+            authority_id = (
+                self._endpoint.credentials.decode_authority_id()
+            )  # A rotation may have replaced it meanwhile.
+            trust.add_revocations(verify_lease(request, answer, authority_id))
         except (UnavailableError, VerificationError) as error:
             logger.debug("no signed lease: %s", error)
+            self._failed_lease_address = address
         else:
             trust.extend_lease(requested_at_s)
             self._has_renewed.set()

@@ -13,7 +13,7 @@ from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.observation import Observer
 from shardex.transport.paced_listener import PacedListener
-from shardex.transport.plain_calls import PlainHandler
+from shardex.transport.plain_calls import PlainCallServer, PlainHandler
 from shardex.transport.sockets import connect_socket
 from shardex.transport.tls import Credentials, create_context
 from shardex.trust.identity import Role
@@ -30,7 +30,7 @@ class Endpoint(Dispatcher):
         super().__init__()
         self.connections: set[Connection] = set()
         self.observer = Observer()
-        self._credentials = credentials
+        self.credentials = credentials
         self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
         self._servers: list[PacedListener] = []
         self._connection_counts: collections.Counter[str] = collections.Counter()
@@ -40,12 +40,12 @@ class Endpoint(Dispatcher):
 
     def set_credentials(self, credentials: Credentials) -> None:
         """Use a renewed certificate for new connections."""
-        self._credentials = credentials
+        self.credentials = credentials
         self._contexts.clear()
 
     def create_sibling(self) -> "Endpoint":
         """Return an endpoint with the current credentials, whose connections no handler of this one sees."""
-        sibling = Endpoint(self._credentials)
+        sibling = Endpoint(self.credentials)
         sibling._contexts = self._contexts
         return sibling
 
@@ -64,7 +64,7 @@ class Endpoint(Dispatcher):
     def on_plain_call(self, handler: PlainHandler) -> None:
         """Answer `plain_calls` on the ports that are open."""
         for server in self._servers:
-            server.plain_handler = handler
+            server.plain_server = PlainCallServer(handler)
 
     async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
         """Dial a peer whose certificate must have `role` and `node_id`, where given."""
@@ -119,7 +119,7 @@ class Endpoint(Dispatcher):
     def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:
         key = (is_server, allow_anonymous)
         if key not in self._contexts:
-            self._contexts[key] = create_context(self._credentials, *key)
+            self._contexts[key] = create_context(self.credentials, *key)
         return Connection(self._contexts[key], self)
 
     def _add_connection(self, connection: Connection) -> None:

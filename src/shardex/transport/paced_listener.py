@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.listener import Listener
-from shardex.transport.plain_calls import PlainHandler, serve_plain_call
+from shardex.transport.plain_calls import PlainCallServer
 
 HANDSHAKES_PER_ITERATION = 2
 MAX_QUEUED_COUNT = 8192
@@ -40,14 +40,14 @@ class PacedListener(Listener):
     ) -> None:
         super().__init__(host, port, create_protocol, None)
         self._queue: collections.deque[tuple[float, asyncio.Future[bool]]] = collections.deque()
-        self.plain_handler: PlainHandler | None = None
+        self.plain_server: PlainCallServer | None = None
         self._pool = pool
         self._is_admission_scheduled = False
         if pool:
             pool.on_step_end = self._schedule_admission
 
     async def _start_protocol(self, connection: socket.socket) -> None:
-        if self.plain_handler and await serve_plain_call(connection, self.plain_handler):
+        if self.plain_server and await self.plain_server.serve_call(connection):
             return
         is_admitted: asyncio.Future[bool] = self._loop.create_future()
         self._queue.append((self._loop.time(), is_admitted))

@@ -7,7 +7,8 @@ and a payload, in one segment. The answer ends when the server closes the connec
 import asyncio
 import contextlib
 import socket
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator
 
 from shardex.errors import ShardexError, UnavailableError
 from shardex.transport.sockets import connect_socket
@@ -15,7 +16,10 @@ from shardex.transport.sockets import connect_socket
 PLAIN_CALL_PREFIX = b"shardex call 1\n"
 MAX_REQUEST_SIZE_BYTES = 256
 MAX_ANSWER_SIZE_BYTES = 16_384
-SERVER_TIMEOUT_S = 12.0  # For a client's first bytes, and then for the answer.
+SERVER_TIMEOUT_S = 12.0  # For a client's first bytes and the answer together.
+# Connections that wait for their first bytes or for an answer. One host must not exclude the others.
+MAX_PENDING_COUNT = 4096
+MAX_PENDING_COUNT_PER_HOST = 512
 
 PlainHandler = Callable[[bytes], Awaitable[bytes]]
 
@@ -34,27 +38,60 @@ async def call_plainly(host: str, port: int, payload: bytes, timeout_s: float) -
     return answer
 
 
-async def serve_plain_call(connection: socket.socket, handler: PlainHandler) -> bool:
-    """Return False, having read nothing, if an accepted `connection` begins with anything else. Otherwise close it."""
-    connection.setblocking(False)
-    with contextlib.suppress(OSError, ShardexError):
-        async with asyncio.timeout(SERVER_TIMEOUT_S):
-            if await _peek_bytes(connection, len(PLAIN_CALL_PREFIX)) != PLAIN_CALL_PREFIX:
-                return False
-        async with asyncio.timeout(SERVER_TIMEOUT_S):
-            answer = await handler(connection.recv(MAX_REQUEST_SIZE_BYTES).removeprefix(PLAIN_CALL_PREFIX))
-            await asyncio.get_running_loop().sock_sendall(connection, answer)
-    connection.close()
-    return True
+class PlainCallServer:
+    def __init__(self, handler: PlainHandler) -> None:
+        self._handler = handler
+        self._pending_count = 0
+        self._pending_counts = Counter[str]()  # By host; never zero.
+
+    async def serve_call(self, connection: socket.socket) -> bool:
+        """Return False, having read nothing, if an accepted `connection` is no plain call. Otherwise close it.
+
+        At a limit, a call is refused, and a connection that has sent nothing yet counts as no plain call.
+        """
+        is_call = True
+        try:
+            connection.setblocking(False)
+            with self._reserve_slot(connection.getpeername()[0]) as has_slot:
+                async with asyncio.timeout(SERVER_TIMEOUT_S):
+                    is_call = await _peek_prefix(connection, can_wait=has_slot) == PLAIN_CALL_PREFIX
+                    if is_call:
+                        request = connection.recv(MAX_REQUEST_SIZE_BYTES).removeprefix(PLAIN_CALL_PREFIX)
+                        answer = await self._handler(request) if has_slot else b""
+                        await asyncio.get_running_loop().sock_sendall(connection, answer)
+        except (OSError, ShardexError):
+            pass
+        finally:
+            if is_call:
+                connection.close()
+        return is_call
+
+    @contextlib.contextmanager
+    def _reserve_slot(self, host: str) -> Iterator[bool]:
+        counts = self._pending_counts
+        if self._pending_count >= MAX_PENDING_COUNT or counts[host] >= MAX_PENDING_COUNT_PER_HOST:
+            yield False
+            return
+        self._pending_count += 1
+        counts[host] += 1
+        try:
+            yield True
+        finally:
+            self._pending_count -= 1
+            counts[host] -= 1
+            if not counts[host]:
+                del counts[host]
 
 
-async def _peek_bytes(connection: socket.socket, size_bytes: int) -> bytes:
+async def _peek_prefix(connection: socket.socket, can_wait: bool) -> bytes:
     with contextlib.suppress(BlockingIOError):
-        return connection.recv(size_bytes, socket.MSG_PEEK)
+        return connection.recv(len(PLAIN_CALL_PREFIX), socket.MSG_PEEK)
+    if not can_wait:
+        return b""
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
     loop.add_reader(connection.fileno(), is_readable.set)
     try:
         await is_readable.wait()
     finally:
         loop.remove_reader(connection.fileno())
-    return connection.recv(size_bytes, socket.MSG_PEEK)
+    return connection.recv(len(PLAIN_CALL_PREFIX), socket.MSG_PEEK)

@@ -23,12 +23,19 @@ _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
 _SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES
 _MAX_DEFERRED_SIZE_BYTES = 1 << 20  # Received while a handshake's step runs in a thread.
+_ED25519_PUBLIC_KEY_PREFIX = bytes.fromhex("302a300506032b6570032100")  # Of a SubjectPublicKeyInfo; see RFC 8410.
+_ED25519_KEY_SIZE_BYTES = 32
 _TCPI_MIN_RTT_OFFSET = 148  # In Linux's `struct tcp_info`; microseconds, or all ones before the first sample.
 
 
 class Credentials(NamedTuple):
     authority_pem: str
     certificate_path: Path | None  # The certificate and its private key; None for an anonymous client.
+
+    def decode_authority_id(self) -> str:
+        """Return the authority's public key, without the X.509 library that members do not load."""
+        _, _, remainder = ssl.PEM_cert_to_DER_cert(self.authority_pem).partition(_ED25519_PUBLIC_KEY_PREFIX)
+        return remainder[:_ED25519_KEY_SIZE_BYTES].hex()
 
 
 def create_context(credentials: Credentials, is_server: bool, allow_anonymous: bool = False) -> ssl.SSLContext:
