@@ -31,6 +31,7 @@ import types
 from pathlib import Path
 from unittest import mock
 
+from shardex.audit.rates import REPLICA_MODE_RATE
 from shardex.chain.hop_times import HopTimes
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import JobProgress, OpenLink, Ping
@@ -46,6 +47,7 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
 from shardex.gateway.scheduler.running import chains
 from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.gateway.scheduler.running.policy import FAILOVER_RECORD_DELAY_S
 from shardex.model.checkpoints.packing import pack_model
 from shardex.model.job import Sampling
 from shardex.model.standin import write_standin
@@ -67,6 +69,8 @@ KERNEL_S = 0.2  # Of a mean request.
 MESSAGE_S = 0.0006  # Of a member's time. The network is tunnelled on its cores.
 TIME_SLICE_S = 0.01
 FRAME_S = 0.0002  # Of the scheduler's time.
+MEAN_TOKEN_COUNT = 1366
+CHECK_LATENCY_S = 0.3  # Of its record, its edges and its verdict, without a queue.
 
 Step = collections.namedtuple("Step", "attempt position row_count")
 
@@ -184,6 +188,7 @@ class SimulatedAttempt(Attempt):
         self.computed_counts = [0] * len(self.members)
         hops = zip([*self.members[1:], None], self.ticket.relayed_edges[1:], strict=True)
         self.next_hops = dict(zip(self.members, hops, strict=True))
+        self.world.chains.auditor.attempts[self.ticket.ticket_id] = self
 
     def start(self, *_):
         self._issue_positions(self.ticket.prompt_token_count)
@@ -207,6 +212,35 @@ class SimulatedAttempt(Attempt):
         self.on_ready(self)
 
 
+class SimulatedAuditor:
+    """Keeps the members' real windows. The replicas are one queue, which other schedulers load as this one does."""
+
+    def __init__(self, world):
+        options = world.options
+        rate_per_s = options.rate * options.chain_count * options.partition_count
+        drawn_tokens_per_s = rate_per_s * world.costs.block_count * REPLICA_MODE_RATE * MEAN_TOKEN_COUNT
+        self.world, self.token_s, self.idle_at_s = world, options.replica_utilization / drawn_tokens_per_s, 0.0
+        self.replica_prober, self.judges = types.SimpleNamespace(unresponsive_ids=set()), mock.Mock()
+        self.discard_attempt = self.expedite_checks = lambda _: None
+        self.attempts = {}  # By ticket ID.
+
+    def open_attempt(self, _):
+        return random.randbytes(16)
+
+    def end_attempt(self, ticket_id, *arguments):
+        attempt = self.attempts.pop(ticket_id)
+        for member in attempt.members:
+            is_drawn = attempt.committed_count and random.random() < REPLICA_MODE_RATE
+            member.lag.end_job(ticket_id if is_drawn else None, attempt.committed_count, *arguments)
+            if is_drawn:
+                delay_s = FAILOVER_RECORD_DELAY_S if attempt.ended.result() else 0.0
+                self.world.loop.call_later(delay_s, self._queue_check, member, ticket_id, attempt.committed_count)
+
+    def _queue_check(self, member, ticket_id, token_count):
+        self.idle_at_s = max(self.idle_at_s, self.world.loop.time()) + token_count * self.token_s
+        self.world.loop.call_at(self.idle_at_s + CHECK_LATENCY_S, member.lag.resolve_check, ticket_id)
+
+
 class World:
     """Members run on the times of their own events, so that the scheduler's work can advance the loop's clock."""
 
@@ -225,9 +259,7 @@ class World:
         )
         node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
         node.trust.require = lambda _: None
-        auditor = mock.Mock(open_attempt=lambda _: random.randbytes(16), end_attempt=lambda _: None)
-        auditor.replica_prober.unresponsive_ids = set()
-        self.chains = chains.Chains(node, self.directory, self.router, auditor, self.admission)
+        self.chains = chains.Chains(node, self.directory, self.router, SimulatedAuditor(self), self.admission)
         self.counts, self.token_intervals_s = collections.Counter(), []
         self._events, self._sequence, self._timer, self._outbox = [], itertools.count(), None, {}
 
@@ -389,8 +421,6 @@ class World:
                 await attempt.ended
                 self.chains.close_attempt(attempt, request, token_ids)
                 members, failure_count = attempt.members, 0 if attempt.committed_count else failure_count + 1
-                for member in members:
-                    member.lag.end_job(None)
         finally:
             self.admission.release_request(request)
 
@@ -470,6 +500,7 @@ def main():
         "--stolen-share", type=float, default=0.0, help="Of every machine, unless a scenario varies it."
     )
     parser.add_argument("--core-count", type=float, default=100.0, help="That the members of one scheduler share.")
+    parser.add_argument("--replica-utilization", type=float, default=0.5, help="Without faults.")
     parser.add_argument("--seed-count", type=int, default=8)
     parser.add_argument("--first-seed", type=int, default=0)
     options = parser.parse_args()

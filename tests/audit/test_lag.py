@@ -56,6 +56,19 @@ def test_two_long_jobs_do_not_fill_the_window_of_a_new_member():
     assert count_jobs_after_check(0, [2000, 2000, 31, 31]) is None
 
 
+@pytest.mark.parametrize(
+    ("running_count", "expected_count"), [(17, MIN_WINDOW_JOB_COUNT), (150, MIN_WINDOW_JOB_COUNT), (380, 19)]
+)
+def test_failure_that_ends_all_running_jobs_leaves_room_up_to_the_lag_bound(running_count, expected_count):
+    window = LagWindow()
+    for _ in range(1 + running_count):
+        window.start_job()
+    window.end_job("check", 10)
+    for _ in range(running_count):
+        window.end_job(None, 10)
+    assert fill_window(window) == expected_count
+
+
 def fill_window(window):
     job_count = 0
     while window.has_room():

@@ -29,6 +29,7 @@ class Claim(NamedTuple):
 class _CheckOffset(NamedTuple):
     ended_count: int  # Before the checked job.
     ended_credit: int  # Including the checked job.
+    running_count: int  # The other jobs that were running then.
 
 
 class _ForeignClaim(NamedTuple):
@@ -41,8 +42,9 @@ class _ForeignClaim(NamedTuple):
 class LagWindow:
     """One member's jobs at one gateway.
 
-    Ended jobs may reach MIN_WINDOW_JOB_COUNT, or WINDOW_STAKE_SHARE of the stake if that is more. Ended and running
-    jobs together never exceed MAX_LAG_JOB_COUNT.
+    Ended jobs may reach MIN_WINDOW_JOB_COUNT plus those that were running when the check opened, or WINDOW_STAKE_SHARE
+    of the stake if that is more. A neighbour's failure ends all running jobs at once, and their streams need the member
+    again. Ended and running jobs together never exceed MAX_LAG_JOB_COUNT.
     """
 
     def __init__(self) -> None:
@@ -75,7 +77,7 @@ class LagWindow:
         utilization = self.get_lag() / MAX_LAG_JOB_COUNT
         if self._open_checks:
             oldest = next(iter(self._open_checks.values()))
-            job_fraction = (self._ended_count - oldest.ended_count - 1) / MIN_WINDOW_JOB_COUNT
+            job_fraction = (self._ended_count - oldest.ended_count - 1) / (MIN_WINDOW_JOB_COUNT + oldest.running_count)
             max_credit = WINDOW_STAKE_SHARE * self._stake_credit or 1
             utilization = max(utilization, min(job_fraction, (self._ended_credit - oldest.ended_credit) / max_credit))
         return min(1.0, utilization)
@@ -91,7 +93,7 @@ class LagWindow:
         self.running_count -= 1
         self._ended_credit += credit
         if check_id is not None:
-            self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
+            self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit, self.running_count)
         self._ended_count += 1
 
     def block_until_resolved(self, check_id: Hashable) -> None:
