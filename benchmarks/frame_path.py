@@ -63,6 +63,9 @@ class ScriptedChain:
     def queue_message(self, frame, _priority):
         self.frames.append(frame)
 
+    def send(self, _message):
+        """The ends of jobs change nothing here."""
+
     def flush(self):
         """The frames wait for `run_frames`."""
 
@@ -89,7 +92,9 @@ async def start_stream(chains, model, outbox, stream_id):
     request = GenerationRequest(str(stream_id), "account", model.manifest, [1], 2 * TOKEN_COUNT, Sampling())
     opening = OpenStream(stream_id, "", "", [1], request.max_tokens, Sampling(), False, False, False, [], None, [])
     chains.admission.admit_request(request, model)
-    generation = Generation(request, model, chains, MessageSink(opening, "", b"", outbox))
+    sink = MessageSink(opening, "", b"", outbox)
+    sink.watch_sent_count = lambda: None  # No front end closes the stream when the benchmark cancels it.
+    generation = Generation(request, model, chains, sink)
     task = asyncio.create_task(generation.run(mock.AsyncMock(update_attempt=mock.Mock()), mock.AsyncMock()))
     await asyncio.sleep(0)
     assert not task.done(), task.exception()

@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Holds and resuming clients](holds.md)
 - [One cost model for admission, pacing and failover](cost-model.md)
 - [Token messages instead of HTTP forwarding](token-messages.md)
+- [CPU time outside the kernels](gateway-cpu.md)
 - [Chain protocol 2](protocol-2.md)
 - [Review of chain protocol 2](protocol-2-review.md)
 - [The chain protocol](chain-protocol.md), partly superseded by [protocol-2](protocol-2.md)
