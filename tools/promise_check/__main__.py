@@ -11,6 +11,7 @@ from pathlib import Path
 
 from promise_check.attacks import ATTACK_NAMES, run_attack, run_full_verification
 from promise_check.audits import run_disputes, run_lost_gateway, run_many_models, run_sleepers, run_withheld_answers
+from promise_check.compound import run_compound_faults
 from promise_check.control_plane import run_service_revocation, run_settler_faults, run_store_leader_loss
 from promise_check.delivery import run_slow_clients
 from promise_check.faults import run_faults
@@ -44,6 +45,7 @@ SCENARIOS = {
     "sleepers": run_sleepers,
     "slow-clients": run_slow_clients,
     "takeovers": run_takeovers,
+    "compound-faults": run_compound_faults,
 }
 CONCURRENT_SCENARIO_COUNT = 3
 

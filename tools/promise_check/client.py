@@ -17,6 +17,15 @@ REQUEST_TIMEOUT_S = 90
 VOCABULARY_SIZE = 1024
 
 
+@dataclasses.dataclass(eq=False)
+class Connection:
+    """One that a gateway answered with 200."""
+
+    gateway_index: int
+    started_at_s: float
+    ended_at_s: float = 0.0
+
+
 @dataclasses.dataclass
 class Exchange:
     body: Json
@@ -34,6 +43,13 @@ class Exchange:
     has_error_response: bool = False  # The gateway reported `error`, so every token that it sent has arrived.
     api_key: str = ""  # Empty for the key in cluster.json.
     has_read_to_end: bool = False  # The gateway ended the stream cleanly, so every token that it sent has arrived.
+    token_times_s: list[float] = dataclasses.field(default_factory=list)
+    connections: list[Connection] = dataclasses.field(default_factory=list)
+    is_resuming: bool = False
+    client_fault: str = ""  # How the client broke its own connection, if it did.
+    may_omit_jobs: bool = False  # `jobs` may be null, as it is after the loss of a scheduler and then a front end.
+    may_exhaust_credit: bool = False  # The answer may end at the end of a reservation.
+    excused_token_count: int = 0  # So many tokens may be unpaid, because their front end crashed.
 
     @property
     def is_complete(self) -> bool:
@@ -49,6 +65,7 @@ class Exchange:
             self.jobs = provenance["jobs"]
         for choice in event["choices"]:
             self.token_ids += choice.get("token_ids", [])
+            self.token_times_s += [time.monotonic()] * len(choice.get("token_ids", []))
             self.text += choice.get("text") or (choice.get("delta") or choice.get("message") or {}).get("content") or ""
             self.finish_reason = choice["finish_reason"] or self.finish_reason
 
@@ -67,24 +84,39 @@ def create_body(generator: random.Random, model: str, prompt_length: int, max_to
 
 
 class Client:
-    def __init__(self, coop: Coop, http_version: aiohttp.HttpVersion = aiohttp.HttpVersion11) -> None:
+    def __init__(
+        self,
+        coop: Coop,
+        http_version: aiohttp.HttpVersion = aiohttp.HttpVersion11,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+    ) -> None:
         """With HTTP/1.0, a stream whose gateway is killed ends cleanly. Otherwise aiohttp drops its unread events."""
         self.coop = coop
         self.http_version = http_version
+        self.timeout_s = timeout_s
+        self.block_counts: dict[str, int] = {}  # By model name, including revoked models.
         self.exchanges: list[Exchange] = []
 
     async def __aenter__(self) -> "Client":
         # A fresh connection per request, so that a failure belongs to its request and not to a stale connection.
         connector = aiohttp.TCPConnector(limit=0, force_close=True)
-        timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)
+        timeout = aiohttp.ClientTimeout(self.timeout_s)
         self.session = aiohttp.ClientSession(connector=connector, timeout=timeout, version=self.http_version)
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.session.close()
 
-    def send_request(self, method: str, path: str, gateway_index: int = 0, key: str = "", **options: Any) -> Any:
-        headers = {"Authorization": f"Bearer {key or self.coop.description['api_key']}"}
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        gateway_index: int = 0,
+        key: str = "",
+        headers: dict[str, str] | None = None,
+        **options: Any,
+    ) -> Any:
+        headers = {"Authorization": f"Bearer {key or self.coop.description['api_key']}", **(headers or {})}
         url = self.coop.description["api_urls"][gateway_index] + path
         return self.session.request(method, url, headers=headers, **options)
 
@@ -92,8 +124,8 @@ class Client:
         async with self.send_request("GET", path, gateway_index, key) as response:
             return await response.json()
 
-    async def get_members(self) -> dict[str, Json]:
-        return {member["id"]: member for member in (await self.get_json("/v1/members"))["data"]}
+    async def get_members(self, gateway_index: int = 0) -> dict[str, Json]:
+        return {member["id"]: member for member in (await self.get_json("/v1/members", gateway_index))["data"]}
 
     async def send_completion(
         self, body: Json, gateway_index: int = 0, disconnect_after: int = 0, api_key: str = ""
@@ -105,6 +137,7 @@ class Client:
         try:
             async with self.send_request("POST", path, gateway_index, api_key, json=body) as response:
                 exchange.status, exchange.request_id = response.status, response.headers.get("X-Request-Id", "")
+                exchange.connections += [Connection(gateway_index, exchange.started_at_s)] * (response.status == 200)
                 if response.content_type == "text/event-stream":
                     await _read_stream(response, exchange, disconnect_after)
                 else:
@@ -112,6 +145,8 @@ class Client:
         except (aiohttp.ClientError, TimeoutError) as error:
             exchange.error = repr(error)
         exchange.ended_at_s = time.monotonic()
+        for connection in exchange.connections:
+            connection.ended_at_s = exchange.ended_at_s
         return exchange
 
     async def send_load(
@@ -149,6 +184,7 @@ async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange, dis
             exchange.add_event(json.loads(line.removeprefix(b"data: ")))
         if 0 < disconnect_after <= len(exchange.token_ids):
             response.close()
+            exchange.client_fault = "DISCONNECT"
             break
     else:
         exchange.has_read_to_end = True

@@ -14,6 +14,7 @@ from promise_check.report import Report
 FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_CONVICTION_JOB_COUNT = 2000
 PROBATION_FACTOR = 14  # A stake of this many times a job's credit ends probation in screen mode.
+RESERVED_TOKEN_COUNT = 512
 PAID_STATES = ("pending", "settled")
 _QUIESCENCE_TIMEOUT_S = 40
 REFUND_DELAY_S = 4
@@ -99,20 +100,30 @@ async def check_answers(report: Report, client: Client, records: dict[str, Json]
     unstopped = [each for each in exchanges if each.is_complete and each.body["ignore_eos"] and "stop" not in each.body]
     report.check_violations(
         "no output is repeated or missing",
-        [each.request_id for each in unstopped if len(each.token_ids) != each.body["max_tokens"]],
+        [each.request_id for each in unstopped if not _has_all_tokens(each)],
     )
+
+
+def _has_all_tokens(exchange: Exchange) -> bool:
+    token_count, max_tokens = len(exchange.token_ids), exchange.body["max_tokens"]
+    is_cut = exchange.may_exhaust_credit and RESERVED_TOKEN_COUNT <= token_count < max_tokens
+    return bool(token_count == max_tokens or (is_cut and exchange.finish_reason == "length"))
 
 
 async def check_requests(
     report: Report, client: Client, records: dict[str, Json], members: dict[str, Json], has_screens: bool = False
 ) -> None:
-    block_counts = await _fetch_block_counts(client)
+    block_counts = await fetch_block_counts(client)
     lost, mispriced, overpaid, overcharged, misstated = [], [], [], [], []
     for exchange in client.exchanges:
         record = records.get(exchange.request_id, {"jobs": [], "tainted": False, "fee": 0, "subsidized": False})
         jobs = record["jobs"]
-        if exchange.is_complete:
-            if [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs] != exchange.jobs:
+        if exchange.excused_token_count and (exchange.jobs is None or not exchange.is_complete):
+            if not _is_priced_at_most_once(exchange, jobs):  # `charges.py` has the lower bound.
+                overpaid.append(_describe_charge(exchange, jobs))
+        elif exchange.is_complete:
+            paid_jobs = [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs]
+            if paid_jobs != exchange.jobs and not (exchange.jobs is None and exchange.may_omit_jobs):
                 lost.append((exchange.request_id, exchange.jobs, jobs))
             elif not _is_priced_once(exchange, jobs, block_counts[exchange.body["model"]]):
                 mispriced.append((exchange.request_id, len(exchange.token_ids), jobs))
@@ -197,7 +208,9 @@ def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> b
 def _is_priced_at_most_once(exchange: Exchange, jobs: list[Json]) -> bool:
     if not jobs:
         return True
-    token_count = len(exchange.token_ids) if exchange.has_read_to_end else exchange.body["max_tokens"]
+    token_count = (
+        len(exchange.token_ids) if exchange.has_read_to_end or exchange.is_complete else exchange.body["max_tokens"]
+    )
     credits: collections.Counter[int] = collections.Counter()
     for job in jobs:
         credits[job["block_index"]] += job["credit"]
@@ -208,7 +221,7 @@ async def check_balances(
     report: Report, client: Client, records: dict[str, Json], members: dict[str, Json], has_screens: bool
 ) -> None:
     """Compare totals exactly, but for the reserved cost of requests whose ID never reached the client."""
-    block_counts = await _fetch_block_counts(client)
+    block_counts = await fetch_block_counts(client)
     earned: collections.Counter[str] = collections.Counter()
     charges: collections.Counter[str] = collections.Counter()  # By API key, like `unknown_credits`.
     unknown_credits: collections.Counter[str] = collections.Counter()
@@ -243,8 +256,10 @@ async def check_balances(
     )
 
 
-async def _fetch_block_counts(client: Client) -> dict[str, int]:
-    return {model["id"]: len(model["holder_counts"]) for model in (await client.get_json("/v1/models"))["data"]}
+async def fetch_block_counts(client: Client) -> dict[str, int]:
+    models = (await client.get_json("/v1/models"))["data"]
+    client.block_counts |= {model["id"]: len(model["holder_counts"]) for model in models}
+    return client.block_counts
 
 
 def check_convictions(report: Report, members: dict[str, Json], cheater_ids: Container[str]) -> None:

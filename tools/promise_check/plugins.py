@@ -24,6 +24,10 @@ from shardex.tasks import start_task
 from shardex.testing.behaviors.cheater import copy_output
 from shardex.transport.connection import Connection
 
+LOG_INTERVAL_S = 0.25  # Between the logged steps of one job.
+PASS_DURATION_S = 0.01
+PROMPT_KEY_TOKEN_COUNT = 8  # They identify the request that a job belongs to.
+
 
 def list_attacker_ids(directory: Path) -> list[str]:
     return [os.readlink(path) for path in directory.glob("attacker-*")]
@@ -145,3 +149,43 @@ class EvidenceLogger(Behavior):
         }
         with Path(self.argument, "evidence.jsonl").open("a") as log:
             log.write(json.dumps(event) + "\n")
+
+
+class AttemptLogger(Behavior):
+    """An honest member that logs its tickets, its steps and the edges that it supplies.
+
+    A pass with a long job takes PASS_DURATION_S more, so that streams last without saturating the machine.
+    """
+
+    def attach(self, node: Node) -> None:
+        self._logged_at_s: dict[bytes, float] = {}  # By ticket ID.
+        self._slept_at_s = 0.0
+
+    def start_job(self, job: Job) -> Block:
+        names = ("manifest_id", "prompt_token_count", "member_ids", "relayed_edges")
+        self._log_event(job.ticket.ticket_id, ticket={name: getattr(job.ticket, name) for name in names})
+        return job.block
+
+    def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        ticket, now_s = job.ticket, time.monotonic()
+        if now_s >= self._logged_at_s.get(ticket.ticket_id, 0) + LOG_INTERVAL_S:
+            self._logged_at_s[ticket.ticket_id] = now_s
+            has_prompt = job.loaded.block_index == job.computed_count == 0
+            self._log_event(
+                ticket.ticket_id,
+                prompt_key=np.frombuffer(step_input, np.uint32)[:PROMPT_KEY_TOKEN_COUNT].tolist() if has_prompt else [],
+                output_size_bytes=0 if job.loaded.is_last else len(step_output),
+            )
+        is_long = ticket.max_token_count - ticket.prompt_token_count > 8
+        if is_long and now_s >= self._slept_at_s + PASS_DURATION_S:
+            time.sleep(PASS_DURATION_S)
+            self._slept_at_s = time.monotonic()
+        return step_output
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
+        self._log_event(request.ticket_id, edge_index=request.edge_index, end_bytes=request.offset_bytes + len(tensor))
+        return tensor
+
+    def _log_event(self, ticket_id: bytes, **fields: object) -> None:
+        with Path(self.argument, "attempts.jsonl").open("a") as log:
+            log.write(json.dumps({"id": ticket_id.hex(), "time_s": time.monotonic(), **fields}) + "\n")

@@ -7,6 +7,7 @@ streams, the scheduler of others, and both halves of a few.
 import asyncio
 import collections
 import dataclasses
+import functools
 import itertools
 import json
 import random
@@ -18,7 +19,8 @@ from typing import NamedTuple
 import aiohttp
 
 from promise_check.client import Client, Exchange, create_body
-from promise_check.coop import STOP_TIMEOUT_S, Coop, Json, is_running, send_signal, wait_until
+from promise_check.control import create_account, has_recovered, map_schedulers, restore_node
+from promise_check.coop import Coop, Json, send_signal, wait_until
 from promise_check.faults import run_load_until_convicted
 from promise_check.history import check_convictions, check_history
 from promise_check.report import Report
@@ -65,7 +67,8 @@ async def run_takeovers(report: Report, directory: Path, seed: int) -> None:
     options = ("--store", "etcd", "--gateways", GATEWAY_COUNT, "--standin-count", len(MODEL_NAMES), "--members", 36)
     coop = Coop(directory / "coop", *options, "--behavior", "1:skip=0.05", "--behavior", "1:sleeper=0.3,40")
     async with coop, Client(coop, aiohttp.HttpVersion10) as client:
-        scenario = _Scenario(report, client, random.Random(seed), await _create_accounts(coop))
+        api_keys = [await create_account(coop, account_id, 10**8) for account_id in ACCOUNT_IDS]
+        scenario = _Scenario(report, client, random.Random(seed), api_keys)
         try:
             await scenario.inject_faults()
         finally:
@@ -80,15 +83,6 @@ async def run_takeovers(report: Report, directory: Path, seed: int) -> None:
         status, output, errors = await coop.run_command("check-ledger")
         report.check_condition("`check-ledger` succeeds", status == 0, output + errors)
         await scenario.check_revocation()
-
-
-async def _create_accounts(coop: Coop) -> list[str]:
-    """Return their API keys."""
-    api_keys = []
-    for account_id in ACCOUNT_IDS:
-        api_keys.append((await coop.run_command("api-key", "create", account_id))[1].strip())
-        await coop.run_command("grant", account_id, 10**8)
-    return api_keys
 
 
 @dataclasses.dataclass
@@ -131,7 +125,7 @@ class _Scenario:
         """Revoke a model while its scheduler is paused, and resume that after the takeover."""
         client, name = self.client, MODEL_NAMES[0]
         manifest_id = (await client.get_json(f"/v1/models/{name}"))["manifest_id"]
-        node = client.coop.list_nodes("gateway")[min((await self._map_schedulers())[name])]
+        node = client.coop.list_nodes("gateway")[min((await map_schedulers(self.client))[name])]
         async with asyncio.TaskGroup() as self._requests:
             streams = await self._open_streams([name], 8000)
             send_signal(node["process"], signal.SIGSTOP)
@@ -181,17 +175,8 @@ class _Scenario:
         await wait_until(have_started, RECOVERY_TIMEOUT_S)
         return streams
 
-    async def _map_schedulers(self) -> dict[str, set[int]]:
-        """Return the indices of each model's schedulers."""
-        gateway_ids = [node["id"] for node in self.client.coop.list_nodes("gateway")]
-        schedulers = collections.defaultdict(set)
-        for member in (await self.client.get_members()).values():
-            if member["state"] == "active" and member["scheduler_id"]:
-                schedulers[member["model"]].add(gateway_ids.index(member["scheduler_id"]))
-        return schedulers
-
     async def _inject_fault(self, fault: Fault) -> None:
-        coop, schedulers = self.client.coop, await self._map_schedulers()
+        coop, schedulers = self.client.coop, await map_schedulers(self.client)
         model_name = self.generator.choice(MODEL_NAMES)
         index = self.generator.choice(sorted(schedulers[model_name]))
         members = await self.client.get_members()
@@ -212,9 +197,9 @@ class _Scenario:
         if "gateway" in fault.roles and "coordinator" not in fault.roles:
             self._requests.create_task(self._check_takeover(name, model_name, (index + 1) % GATEWAY_COUNT))
         await asyncio.sleep(fault.duration_s)
-        await asyncio.gather(*(self._restore_node(node, fault.signal_number) for node in nodes))
-        has_recovered = await wait_until(self._has_recovered, RECOVERY_TIMEOUT_S)
-        self.report.check_condition(f"{name}: recovery ({time.monotonic() - started_at_s:.1f} s)", has_recovered)
+        await asyncio.gather(*(restore_node(coop, node, fault.signal_number) for node in nodes))
+        is_recovered = await wait_until(functools.partial(has_recovered, self.client), RECOVERY_TIMEOUT_S)
+        self.report.check_condition(f"{name}: recovery ({time.monotonic() - started_at_s:.1f} s)", is_recovered)
         if "gateway" in fault.roles:
             self.outages.append(Outage(index, started_at_s, time.monotonic()))
         await asyncio.sleep(3)
@@ -227,27 +212,6 @@ class _Scenario:
             exchange.is_complete and duration_s <= TAKEOVER_TIMEOUT_S,
             exchange.error,
         )
-
-    async def _restore_node(self, node: Json, signal_number: signal.Signals) -> None:
-        async def has_exited() -> bool:
-            return not is_running(node["process"])
-
-        if signal_number == signal.SIGSTOP:
-            send_signal(node["process"], signal.SIGCONT)
-        else:
-            await wait_until(has_exited, STOP_TIMEOUT_S)
-            await self.client.coop.restart_node(node)
-
-    async def _has_recovered(self) -> bool:
-        try:
-            for index in range(GATEWAY_COUNT):
-                models = (await self.client.get_json("/v1/models", index))["data"]
-                health = (await self.client.get_json("/v1/status", index))["health"]
-                if health["problems"] or not all(model["is_servable"] for model in models):
-                    return False
-            return all(each["state"] in ("active", "convicted") for each in (await self.client.get_members()).values())
-        except (aiohttp.ClientError, KeyError):
-            return False
 
 
 def _has_spare(members: dict[str, Json], member_id: str, model_name: str) -> bool:

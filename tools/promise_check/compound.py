@@ -1,0 +1,345 @@
+"""Fails front ends, schedulers, adopters, clients and the store's quorum together, and revokes a model meanwhile.
+
+There are 8 gateways, so accounts have pools. Half of the clients resume. Two accounts run out of credit before the
+faults, and two receive just enough for a few streams before each fault.
+"""
+
+import asyncio
+import collections
+import contextlib
+import dataclasses
+import functools
+import json
+import random
+import signal
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import aiohttp
+from blake3 import blake3
+
+from promise_check.attempts import Attempts, Epoch, Outage
+from promise_check.charges import check_overdrafts, check_stream_charges, count_excused_tokens
+from promise_check.client import Client, Exchange, create_body
+from promise_check.control import create_account, has_recovered, map_schedulers, restore_node
+from promise_check.coop import Coop, Json, send_signal, wait_until
+from promise_check.faults import run_load_until_convicted
+from promise_check.history import check_convictions, check_history, fetch_block_counts, fetch_records, wait_for_checks
+from promise_check.report import Report
+from promise_check.resuming import ClientFault, ResumingRequest
+from promise_check.revocation import REVOCATION_TIMEOUT_S
+
+GATEWAY_COUNT = 8
+MEMBER_COUNT = 36
+MODEL_NAMES = ("standin-0", "standin-1", "standin-2")
+CHEATERS = ("1:skip=0.05", "1:sleeper=0.3,40")
+# Only `dave` sends requests that are not streamed. Their IDs may be lost, which makes its balance inexact.
+GRANTS = {"alice": 10**8, "bob": 10**8, "dave": 10**8, "pooled": 60_000, "poor": 3000, "erin": 1, "frank": 1}
+EXHAUSTED_ACCOUNT_IDS = ("pooled", "poor")
+SCARCE_GRANTS = {"erin": 3000, "frank": 9000}  # Before each fault.
+REQUEST_RATE_PER_S = 3
+OUTPUT_LENGTH_WEIGHTS = {4: 60, 100: 25, 300: 12, 600: 3}  # The last needs a second reservation.
+CLIENT_FAULT_SHARE = 0.3
+REQUEST_TIMEOUT_S = 240
+RECOVERY_TIMEOUT_S = 90
+HOLD_DURATION_S = 30
+MIN_COMPLETE_COUNT = 500
+MIN_RESUMED_COUNT = 30
+MIN_CLIENT_FAULT_COUNT = 5  # Of each kind.
+KILL, STOP, TERM = signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM
+
+
+class Step(NamedTuple):
+    delay_s: float  # From the start of its fault.
+    target: str
+    signal_number: signal.Signals
+    duration_s: float  # Until the node resumes or starts again.
+
+
+FAULTS = (
+    (Step(0, "front end", KILL, 2),),
+    (Step(0, "scheduler", KILL, 2),),
+    (Step(0, "scheduler", KILL, 6), Step(0, "front end", KILL, 6)),
+    (Step(0, "scheduler", KILL, 8), Step(2, "adopter", KILL, 6)),
+    (Step(0, "scheduler", KILL, 8), Step(8, "successor", KILL, 2)),
+    (Step(0, "scheduler", STOP, 12), Step(0, "front end", STOP, 8)),
+    # The clients move while their first front end cannot learn of that, so two front ends have a checkpoint.
+    (Step(0, "front end", STOP, 8), Step(7, "scheduler", KILL, 6)),
+    (Step(0, "scheduler", TERM, 0), Step(0.5, "front end", KILL, 2)),
+    (Step(0, "coordinator", KILL, 5), Step(0, "scheduler", KILL, 5)),
+    (Step(0, "quorum", STOP, 30),),
+    (Step(0, "quorum", KILL, 10), Step(2, "scheduler", KILL, 12), Step(4, "front end", KILL, 10)),
+)
+REVOCATION_FAULT = (Step(0, "scheduler", STOP, 20), Step(0, "front end", KILL, 2), Step(0, "quorum", STOP, 35))
+
+
+async def run_compound_faults(report: Report, directory: Path, seed: int) -> None:
+    logger = f"{MEMBER_COUNT - len(CHEATERS)}:promise_check.plugins:AttemptLogger={directory}"
+    coop = Coop(
+        directory / "coop",
+        *("--store", "etcd", "--gateways", GATEWAY_COUNT, "--standin-count", len(MODEL_NAMES)),
+        *("--members", MEMBER_COUNT, "--set", "drafting=off", *(f"--behavior={each}" for each in (logger, *CHEATERS))),
+    )
+    async with coop, Client(coop, aiohttp.HttpVersion10, REQUEST_TIMEOUT_S) as client:
+        api_keys = {account_id: await create_account(coop, account_id, credit) for account_id, credit in GRANTS.items()}
+        scenario = _Scenario(report, client, random.Random(seed), api_keys)
+        watcher = asyncio.create_task(scenario.watch_epochs())
+        try:
+            await scenario.exhaust_accounts()
+            await scenario.inject_faults()
+            await scenario.check_history(directory)
+        finally:
+            watcher.cancel()
+            lines = (json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in client.exchanges)
+            (directory / "history.jsonl").write_text("".join(lines))
+            (directory / "faults.json").write_text(json.dumps([scenario.outages, scenario.fault_periods]))
+
+
+@dataclasses.dataclass
+class _Scenario:
+    report: Report
+    client: Client
+    generator: random.Random
+    api_keys: dict[str, str]  # By account ID, like `grants`.
+    grants: collections.Counter[str] = dataclasses.field(default_factory=lambda: collections.Counter(GRANTS))
+    outages: list[Outage] = dataclasses.field(default_factory=list)
+    fault_periods: dict[str, tuple[float, float]] = dataclasses.field(default_factory=dict)
+    epochs: dict[str, Epoch] = dataclasses.field(default_factory=dict)
+    revoked_model: Json = dataclasses.field(default_factory=dict)
+    revoked_at_s: float = 0.0
+
+    @property
+    def cheater_ids(self) -> list[str]:
+        return [node["id"] for node in self.client.coop.list_nodes("member") if "Logger" not in node["behavior"]]
+
+    async def watch_epochs(self) -> None:
+        """Record when each seed becomes public."""
+        while True:
+            await asyncio.gather(asyncio.sleep(1), *map(self._read_epochs, range(GATEWAY_COUNT)))
+
+    async def _read_epochs(self, index: int) -> None:
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with asyncio.timeout(2):
+                for row in (await self.client.get_json("/v1/audits/epochs", index)).get("data", []):
+                    epoch = self.epochs.setdefault(row["seed_digest"][:16], Epoch(index, time.monotonic()))
+                    if row.get("seed") and not epoch.seed:
+                        epoch.seed, epoch.revealed_at_s = row["seed"], time.monotonic()
+
+    async def exhaust_accounts(self) -> None:
+        """Spend two accounts at all gateways at once, without a fault."""
+
+        async def send_until_refused(account_id: str, index: int) -> None:
+            while time.monotonic() < deadline_s:
+                body = create_body(self.generator, self.generator.choice(MODEL_NAMES), 24, 4, stream=True)
+                exchange = await self.client.send_completion(body, index, api_key=self.api_keys[account_id])
+                if exchange.status == 402:
+                    return
+                await asyncio.sleep(0.2)
+
+        deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+        await fetch_block_counts(self.client)
+        await asyncio.gather(
+            *(send_until_refused(each, index) for each in EXHAUSTED_ACCOUNT_IDS for index in range(GATEWAY_COUNT))
+        )
+        self.report.check_condition("every gateway refuses an exhausted account", time.monotonic() < deadline_s)
+
+    async def inject_faults(self) -> None:
+        async with asyncio.TaskGroup() as self._requests:
+            load = self._requests.create_task(self._send_load())
+            for steps in self.generator.sample(FAULTS, len(FAULTS)):
+                await self._inject_fault(steps, self.generator.choice(MODEL_NAMES))
+            members = await self.client.get_members()
+            cheater_models = [members[each]["model"] for each in self.cheater_ids]
+            await self._inject_fault(REVOCATION_FAULT, next(each for each in MODEL_NAMES if each not in cheater_models))
+            load.cancel()
+
+    async def _send_load(self) -> None:
+        generator = self.generator
+        while True:
+            (max_tokens,) = generator.choices(list(OUTPUT_LENGTH_WEIGHTS), OUTPUT_LENGTH_WEIGHTS.values())
+            (account_id,) = generator.choices(list(GRANTS), (8, 3, 4, 1, 1, 1, 1))
+            self._start_request(
+                generator.choice(MODEL_NAMES), max_tokens, generator.randrange(GATEWAY_COUNT), account_id
+            )
+            await asyncio.sleep(generator.expovariate(REQUEST_RATE_PER_S))
+
+    def _start_request(self, name: str, max_tokens: int, index: int, account_id: str) -> None:
+        generator, api_key = self.generator, self.api_keys[account_id]
+        body = create_body(generator, name, generator.randrange(8, 64), max_tokens, stream=account_id != "dave")
+        fault_token_count = generator.randrange(1, max_tokens) if generator.random() < CLIENT_FAULT_SHARE else 0
+        if generator.random() < 0.5:
+            self._requests.create_task(self.client.send_completion(body, index, fault_token_count, api_key))
+        else:
+            fault = generator.choice(list(ClientFault)) if fault_token_count else None
+            exchange = Exchange(body, index, time.monotonic(), api_key=api_key)
+            self._requests.create_task(
+                ResumingRequest(self.client, exchange, generator, fault, fault_token_count).run()
+            )
+
+    async def _inject_fault(self, steps: tuple[Step, ...], model_name: str) -> None:
+        client, generator = self.client, self.generator
+        schedulers = await map_schedulers(client)
+        scheduler_index = generator.choice(sorted(schedulers[model_name]))
+        frontend_index = generator.choice(sorted(set(range(GATEWAY_COUNT)).difference(*schedulers.values())))
+        for account_id, credit in SCARCE_GRANTS.items():
+            async with client.send_request(
+                "POST",
+                "/v1/grants",
+                key=client.coop.description["admin_key"],
+                json={"account_id": account_id, "credit": credit, "grant_id": f"grant-{len(self.fault_periods)}"},
+                raise_for_status=True,
+            ):
+                self.grants[account_id] += credit
+        for index in (*range(GATEWAY_COUNT), *[frontend_index] * 6):
+            self._start_request(model_name, 300, index, generator.choice(["alice", "bob", *SCARCE_GRANTS]))
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(generator.uniform(2, 5))
+        name = "; ".join(f"{step.signal_number.name} to the {step.target}" for step in steps)
+        if steps is REVOCATION_FAULT:
+            name = f"revocation; {name}"
+            self.revoked_model = await client.get_json(f"/v1/models/{model_name}")
+            status, _, errors = await client.coop.run_command("revoke", "--manifest", self.revoked_model["manifest_id"])
+            self.revoked_at_s = time.monotonic()
+            self.report.check_condition("`revoke --manifest` succeeds", status == 0, errors)
+        started_at_s = time.monotonic()
+        await asyncio.gather(*(self._run_step(step, model_name, scheduler_index, frontend_index) for step in steps))
+        is_recovered = await wait_until(functools.partial(has_recovered, client), RECOVERY_TIMEOUT_S)
+        self.report.check_condition(f"{name}: recovery ({time.monotonic() - started_at_s:.1f} s)", is_recovered)
+        self.fault_periods[name] = started_at_s, time.monotonic()
+
+    async def _run_step(self, step: Step, model_name: str, scheduler_index: int, frontend_index: int) -> None:
+        coop, gateways = self.client.coop, self.client.coop.list_nodes("gateway")
+        await asyncio.sleep(step.delay_s)
+        index = {"scheduler": scheduler_index, "front end": frontend_index}.get(step.target)
+        if step.target == "adopter":  # The ring is in the order of the writer IDs.
+            ring = sorted(range(GATEWAY_COUNT), key=lambda each: blake3(gateways[each]["id"].encode()).digest())
+            index = ring[(ring.index(scheduler_index) + 1) % GATEWAY_COUNT]
+        elif step.target == "successor":
+            schedulers = await map_schedulers(self.client, frontend_index)
+            index = min(schedulers[model_name] - {scheduler_index})
+        if index is not None:
+            nodes = [gateways[index]]
+        elif step.target == "quorum":
+            nodes = self.generator.sample(coop.list_nodes("store"), 2)
+        else:
+            nodes = [self.generator.choice(coop.list_nodes(step.target))]
+        started_at_s = time.monotonic()
+        for node in nodes:
+            send_signal(node["process"], step.signal_number)
+        await asyncio.sleep(step.duration_s)
+        await asyncio.gather(*(restore_node(coop, node, step.signal_number) for node in nodes))
+
+        async def is_ready() -> bool:
+            with contextlib.suppress(aiohttp.ClientError):
+                async with self.client.send_request("GET", "/readyz", index or 0) as response:
+                    return response.status == 200
+            return False
+
+        await wait_until(is_ready, RECOVERY_TIMEOUT_S)
+        if step.target != "coordinator":
+            self.outages.append(Outage(index, step.signal_number == KILL, started_at_s, time.monotonic()))
+
+    async def check_history(self, directory: Path) -> None:
+        report, client, cheater_ids = self.report, self.client, self.cheater_ids
+        exchanges, finished_at_s = list(client.exchanges), time.monotonic()
+        self._check_availability(exchanges)
+        await self._check_revocation()
+        await run_load_until_convicted(client, self.generator, cheater_ids)
+        await asyncio.sleep(finished_at_s + 2 * HOLD_DURATION_S - time.monotonic())  # Holds expire, and closes follow.
+        await wait_for_checks(report, client)
+        attempts, records = Attempts(directory, self.epochs), await fetch_records(client)
+        (directory / "records.json").write_text(json.dumps(records))
+        streams = [each for each in exchanges if each.body["stream"]]
+        for stream in streams:
+            stream.excused_token_count = count_excused_tokens(stream, attempts, self.outages)
+            stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
+        periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
+        await check_history(report, client, cheater_ids, gateway_outages=periods)
+        check_stream_charges(report, streams, records)
+        grants = {self.api_keys[account_id]: credit for account_id, credit in self.grants.items()}
+        await check_overdrafts(report, client, grants, records, self.outages)
+        check_convictions(report, await client.get_members(), cheater_ids)
+        status, output, errors = await client.coop.run_command("check-ledger")
+        report.check_condition("`check-ledger` succeeds", status == 0, output + errors)
+        attempts.check_seeds(report)
+        attempts.check_revocation(report, self.revoked_model["manifest_id"], self.revoked_at_s, REVOCATION_TIMEOUT_S)
+        await self._reveal_seeds()
+        unrevoked = [each for each in exchanges if each.body["model"] != self.revoked_model["id"]]
+        attempts.check_draws(report, unrevoked, records, self.outages, cheater_ids)
+
+    async def _reveal_seeds(self) -> None:
+        """The members' logs have been read, so this gives no check more time."""
+        coop, epochs = self.client.coop, list(self.epochs.values())
+        for node in coop.list_nodes("gateway"):
+            await coop.kill_node(node)
+            await coop.restart_node(node)
+
+        async def are_revealed() -> bool:
+            return all(epoch.seed for epoch in epochs)
+
+        is_revealed = await wait_until(are_revealed, RECOVERY_TIMEOUT_S)
+        self.report.check_condition("P4: a restart after SIGKILL reveals every seed", is_revealed)
+
+    async def _check_revocation(self) -> None:
+        name, deadline_s = self.revoked_model["id"], self.revoked_at_s + REVOCATION_TIMEOUT_S
+        exchanges = [each for each in self.client.exchanges if each.body["model"] == name]
+        running = [
+            each for each in exchanges if each.token_ids and each.started_at_s < self.revoked_at_s < each.ended_at_s
+        ]
+        self.report.check_condition(f"the load is sufficient: {len(running)} streams are revoked", len(running) >= 5)
+        self.report.check_violations(
+            "P3: no token of the revoked model arrives after 30 s",
+            [each.request_id for each in exchanges if max(each.token_times_s, default=0) > deadline_s],
+        )
+        bodies = (create_body(self.generator, name, 8, 2) for _ in range(GATEWAY_COUNT))
+        statuses = [(await self.client.send_completion(body, index)).status for index, body in enumerate(bodies)]
+        self.report.check_condition("P3: every gateway answers 410", set(statuses) == {410}, statuses)
+
+    def _classify_result(self, exchange: Exchange) -> str:
+        """A result in capitals breaks a promise."""
+        outages = [each for each in self.outages if each.overlaps(exchange.started_at_s, exchange.ended_at_s)]
+        lost_indices = {each.gateway_index for each in outages if each.gateway_index is not None}
+        if exchange.is_complete:
+            return "complete"
+        if exchange.client_fault not in ("", ClientFault.RECONNECT.name):
+            return "left"
+        if exchange.body["model"] == self.revoked_model["id"] and exchange.ended_at_s > self.revoked_at_s - 5:
+            return "revoked"
+        is_scarce = exchange.api_key not in (self.api_keys[each] for each in ("alice", "bob", "dave"))
+        if is_scarce and ("credit" in exchange.error or exchange.status in (402, 503)):
+            return "no credit"
+        if not exchange.token_ids and exchange.status == 503 and any(each.gateway_index is None for each in outages):
+            return "no store"
+        if not exchange.token_ids and exchange.status == 429:
+            return "overloaded"
+        frontend_indices = {exchange.gateway_index, *(each.gateway_index for each in exchange.connections)}
+        if not exchange.is_resuming:
+            return "lost its front end" if frontend_indices & lost_indices else "FAILED"
+        was_detached = frontend_indices & lost_indices or exchange.client_fault
+        return "lost both halves" if was_detached and len(lost_indices) + bool(exchange.client_fault) > 1 else "FAILED"
+
+    def _check_availability(self, exchanges: list[Exchange]) -> None:
+        for name, (started_at_s, ended_at_s) in self.fault_periods.items():
+            running = [
+                each for each in exchanges if each.started_at_s <= ended_at_s and started_at_s <= each.ended_at_s
+            ]
+            counts = [
+                dict(collections.Counter(self._classify_result(each) for each in running if each.is_resuming == flag))
+                for flag in (False, True)
+            ]
+            self.report.print_line(f"      {name}: stock {counts[0]}, resuming {counts[1]}")
+        failed = [each for each in exchanges if self._classify_result(each) == "FAILED"]
+        self.report.check_violations(
+            "a stock request fails only with its front end, and a resuming one only with its scheduler too",
+            collections.Counter((each.is_resuming, each.status, each.error[:120]) for each in failed).most_common(),
+        )
+        complete = [each for each in exchanges if each.is_complete]
+        resumed_count = sum(len(each.connections) > 1 for each in complete)
+        fault_counts = [sum(each.client_fault == fault.name for each in exchanges) for fault in ClientFault]
+        self.report.check_condition(
+            f"the load is sufficient: {len(complete)} complete, {resumed_count} resumed, {fault_counts} client faults",
+            len(complete) >= MIN_COMPLETE_COUNT
+            and resumed_count >= MIN_RESUMED_COUNT
+            and min(fault_counts) >= MIN_CLIENT_FAULT_COUNT,
+        )

@@ -1,0 +1,51 @@
+"""What the scenarios with gateway faults share: accounts, the owners of partitions, and recovery."""
+
+import collections
+import signal
+
+import aiohttp
+
+from promise_check.client import Client
+from promise_check.coop import STOP_TIMEOUT_S, Coop, Json, is_running, send_signal, wait_until
+
+
+async def create_account(coop: Coop, account_id: str, credit: int) -> str:
+    """Return its API key."""
+    api_key = (await coop.run_command("api-key", "create", account_id))[1].strip()
+    await coop.run_command("grant", account_id, credit)
+    return api_key
+
+
+async def map_schedulers(client: Client, gateway_index: int = 0) -> dict[str, set[int]]:
+    """Return the indices of each model's schedulers."""
+    gateway_ids = [node["id"] for node in client.coop.list_nodes("gateway")]
+    schedulers = collections.defaultdict(set)
+    for member in (await client.get_members(gateway_index)).values():
+        if member["state"] == "active" and member["scheduler_id"]:
+            schedulers[member["model"]].add(gateway_ids.index(member["scheduler_id"]))
+    return schedulers
+
+
+async def restore_node(coop: Coop, node: Json, signal_number: int) -> None:
+    """Resume or restart a node that got `signal_number`."""
+
+    async def has_exited() -> bool:
+        return not is_running(node["process"])
+
+    if signal_number == signal.SIGSTOP:
+        send_signal(node["process"], signal.SIGCONT)
+    else:
+        await wait_until(has_exited, STOP_TIMEOUT_S)
+        await coop.restart_node(node)
+
+
+async def has_recovered(client: Client) -> bool:
+    try:
+        for index in range(len(client.coop.description["api_urls"])):
+            models = (await client.get_json("/v1/models", index))["data"]
+            health = (await client.get_json("/v1/status", index))["health"]
+            if health["problems"] or not all(model["is_servable"] for model in models):
+                return False
+        return all(each["state"] in ("active", "convicted") for each in (await client.get_members()).values())
+    except (aiohttp.ClientError, KeyError):
+        return False
