@@ -51,6 +51,8 @@ class Scenario:
         self.records = []
         self.grants = collections.Counter(GRANTS)
         self.acknowledged_ids = set()
+        self.fence_counts = {}  # Of each request's gateway, before the reservation.
+        self.unfenced_ids = set()  # The requests that were committed without a fence since then.
         self.outcomes = {}  # A check has the same outcome whichever gateway runs it.
         self.gateways = []
 
@@ -98,6 +100,7 @@ class Scenario:
 
     async def run_request(self, gateway, account_id):
         request_id = gateway.writer.create_request_id()
+        self.fence_counts[request_id] = gateway.fenced_count
         reservation = await gateway.writer.reserve(account_id, 40)
         try:
             await asyncio.sleep(self.generator.expovariate(5.0))
@@ -117,6 +120,8 @@ class Scenario:
         with contextlib.suppress(UnavailableError):
             await gateway.writer.commit(record, reservation)
             self.acknowledged_ids.add(record.request_id)
+            if gateway.fenced_count == self.fence_counts[record.request_id]:
+                self.unfenced_ids.add(record.request_id)
             gateway.open_jobs.extend(job for job in record.jobs if job.disposition.opens_check)
 
     async def run_checks(self):
@@ -206,6 +211,7 @@ class Scenario:
                 continue
             state_counts.update(states)
             balances[record.account_id] -= record.fee
+            assert not (record.loan_credit and record.request_id in self.unfenced_ids), "a loan without a fence"
             loans[record.account_id] += record.loan_credit
             for job_index, (job, state) in enumerate(zip(record.jobs, states, strict=True)):
                 self.check_job_state(job, state)

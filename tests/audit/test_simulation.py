@@ -197,6 +197,16 @@ def test_member_between_schedulers_is_neither_witnessed_nor_excused(monkeypatch)
     assert count_unjudged_checks() > 0
 
 
+@pytest.mark.parametrize("name", ["withholds", "pair withholds", "pair withholds, below the span tolerance"])
+def test_change_of_scheduler_excuses_no_withheld_edge(name):
+    """A span's check may outlast the time between moves, and then its members get no job until the moves end."""
+    results, _ = run_scenario(replace(MOVING_MEMBERS, strategy=STRATEGIES[name]), 8)
+    assert not any(result.violations for result in results)
+    assert all(result.cheater_state != "active" or result.job_count < lag.MIN_WINDOW_JOB_COUNT for result in results)
+    assert count_events(results, "fetches from a member between schedulers") >= 5
+    assert count_events(results, "checks excused") == 0
+
+
 def load_edge_without_cause(check, edge_index, load_edge=checks.Check._load_edge):
     state = yield from load_edge(check, edge_index)
     return policy.EdgeState.MISSING if state is policy.EdgeState.UNREACHABLE else state

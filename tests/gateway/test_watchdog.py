@@ -11,7 +11,7 @@ from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.running.watchdog import SILENCE_MARGIN_S, Watchdog
+from shardex.gateway.scheduler.running.watchdog import Watchdog
 from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6
@@ -80,7 +80,7 @@ STEADY_PROGRESS = create_progress(50)
 def margin_s(request, monkeypatch):
     """Run a test on paced and unpaced routes. Return how much longer than the ping timeout an attempt waits."""
     monkeypatch.setattr(Planner, "is_idle", request.param == "idle")
-    return SILENCE_MARGIN_S
+    return 0.75
 
 
 def measure_failover_delays(
@@ -138,6 +138,14 @@ def test_member_without_progress_holds_a_step_for_a_bounded_time(
 
 def test_slow_prefill_that_progresses_does_not_fail_over(model):
     assert measure_failover_delays(model, [[0.001] * BLOCK_COUNT], timeout_s=150) == [None]
+
+
+@pytest.mark.usefixtures("margin_s")
+@pytest.mark.parametrize("committed_count", [0, PROMPT_TOKEN_COUNT - 1])
+def test_attempt_without_slack_fails_over_as_soon_as_its_ping_expires(model, committed_count):
+    paused_route = [0.001] * (BLOCK_COUNT - 1) + [10.0]
+    delays_s = measure_failover_delays(model, [paused_route] * 3, committed_count=committed_count, slack_s=0.6)
+    assert 0.4 <= min(delays_s) <= max(delays_s) < 0.55
 
 
 def test_attempt_fails_over_only_if_a_member_does_not_answer(model, margin_s):

@@ -9,15 +9,14 @@ import time
 from pathlib import Path
 
 import aiohttp
-from blake3 import blake3
 
+from promise_check.attempts import is_drawn
 from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
 from promise_check.history import check_convictions, check_history, fetch_records
 from promise_check.oracle import list_wrong_answers
 from promise_check.report import Report
 
-REPLICA_RATE = 0.08
 MAX_LAG_JOB_COUNT = 400
 MIN_WINDOW_JOB_COUNT = 64
 MIN_ADOPTED_CHECK_COUNT = 10
@@ -32,7 +31,7 @@ async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
     behavior = f"8:promise_check.plugins:EvidenceLogger={directory}"
     coop = Coop(directory / "coop", "--store", "etcd", "--gateways", 2, "--members", 8, "--behavior", behavior)
     async with coop, Client(coop) as client:
-        fault_times_s, crashes = [], []
+        fault_times_s, crashes, last_signals = [], [], {}
         for signal_number, duration_s in [*GATEWAY_FAULTS, (signal.SIGKILL, 0)]:
             (scheduler_id,) = {member["scheduler_id"] for member in (await client.get_members()).values()}
             index = [node["id"] for node in coop.list_nodes("gateway")].index(scheduler_id)
@@ -43,13 +42,16 @@ async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
             if signal_number == signal.SIGKILL:  # After a short pause or SIGTERM, the gateway confirms its charges.
                 crashes.append((fault_times_s[-1], fault_times_s[-1]))
             await _interrupt_gateway(client, index, signal_number, duration_s)
+            last_signals[index] = signal_number
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids=(), gateway_outages=crashes)
+        # A later fetch does not count, and only SIGKILL may reveal the seed of a gateway that was last paused.
+        events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
         epochs = []
-        for index in range(2):  # A restart reveals a gateway's last seed.
-            await _interrupt_gateway(client, index, signal.SIGTERM, 0)
+        for index in range(2):
+            if last_signals.get(index) == signal.SIGSTOP:
+                await _interrupt_gateway(client, index, signal.SIGKILL, 0)
             epochs += (await client.get_json("/v1/audits/epochs", index))["data"]
-    events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
     _check_drawn_jobs(report, events, epochs, fault_times_s)
 
 
@@ -78,14 +80,13 @@ async def _interrupt_gateway(client: Client, index: int, signal_number: int, dur
 
 def _check_drawn_jobs(report: Report, events: list[Json], epochs: list[Json], fault_times_s: list[float]) -> None:
     """Recompute each draw from the revealed seeds. A gateway has its own copy of a job whose edges it relayed."""
-    seeds = {epoch["seed_digest"][:16]: bytes.fromhex(epoch["seed"]) for epoch in epochs if epoch.get("seed")}
-
-    def is_drawn(ticket_id: str, block_index: int, member_id: str) -> bool:
-        message = bytes.fromhex(ticket_id) + block_index.to_bytes(2) + member_id.encode()
-        return int.from_bytes(blake3(message, key=seeds[ticket_id[:16]]).digest(6)) < REPLICA_RATE * 2**48
-
+    seeds = {epoch["seed_digest"][:16]: epoch["seed"] for epoch in epochs if epoch.get("seed")}
+    started = [each for each in events if each["kind"] == "started"]
+    report.check_violations(
+        "P4: every job's seed is revealed", [each for each in started if each["job"][0][:16] not in seeds]
+    )
     supplied_at_s = {tuple(event["job"]): event["time_s"] for event in events if event["kind"] == "supplied"}
-    drawn = [each for each in events if each["kind"] == "started" and not each["is_relayed"] and is_drawn(*each["job"])]
+    drawn = [each for each in started if not each["is_relayed"] and is_drawn(seeds[each["job"][0][:16]], *each["job"])]
     report.check_violations(
         f"P4: the tensors of all {len(drawn)} drawn jobs are fetched",
         [event for event in drawn if tuple(event["job"]) not in supplied_at_s],

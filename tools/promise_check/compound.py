@@ -187,7 +187,11 @@ class _Scenario:
                 "POST",
                 "/v1/grants",
                 key=client.coop.description["admin_key"],
-                json={"account_id": account_id, "credit": credit, "grant_id": f"grant-{len(self.fault_periods)}"},
+                json={
+                    "account_id": account_id,
+                    "credit": credit,
+                    "grant_id": f"{account_id}-{len(self.fault_periods)}",
+                },
                 raise_for_status=True,
             ):
                 self.grants[account_id] += credit

@@ -14,6 +14,7 @@ from promise_check.report import Report
 FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_CONVICTION_JOB_COUNT = 2000
 PROBATION_FACTOR = 14  # A stake of this many times a job's credit ends probation in screen mode.
+MIN_EXACT_FEE_SHARE = 0.75
 RESERVED_TOKEN_COUNT = 512
 PAID_STATES = ("pending", "settled")
 _QUIESCENCE_TIMEOUT_S = 40
@@ -148,6 +149,8 @@ async def check_requests(
     report.check_violations("P5: each delivered position of each block is paid once, and no other", mispriced)
     report.check_violations("P5: a request whose connection broke pays for no position twice or unsent", overpaid)
     report.check_violations("P5: a fee pays only for full verification or screens", overcharged)
+    if has_screens:
+        await _check_usual_fees(report, client, records)
     report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
 
 
@@ -175,6 +178,20 @@ def _is_fee_valid(exchange: Exchange, record: Json, screened_block_count: int) -
         position_count = len(exchange.body["prompt"]) + exchange.body["max_tokens"] - 1
         return bool(0 <= record["fee"] <= screened_block_count * position_count)
     return bool(record["fee"] == (_get_price_factor(exchange) - 1) * sum(job["credit"] for job in record["jobs"]))
+
+
+async def _check_usual_fees(report: Report, client: Client, records: dict[str, Json]) -> None:
+    """Only probation, a witness period, a failover or an early screen changes a fee, so most must be exact."""
+    rates = (await client.get_json("/v1/audits/epochs"))["data"][-1]["screen_mode_rates"]
+    screen_rate, exact_count = rates["total_rate"] - rates["replica_rate"], 0
+    paid = [record for record in records.values() if record["fee"]]
+    for record in paid:
+        job_counts, credit = range(1, len(record["jobs"]) + 1), record["jobs"][0]["credit"]
+        exact_count += record["fee"] in {math.ceil(count * screen_rate * credit) for count in job_counts}
+    report.check_condition(
+        f"P5: {exact_count} of {len(paid)} fees under faults are the screens' expected pay",
+        paid and exact_count >= MIN_EXACT_FEE_SHARE * len(paid),
+    )
 
 
 async def check_screen_fees(report: Report, client: Client, bodies: list[Json]) -> None:

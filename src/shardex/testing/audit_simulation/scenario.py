@@ -79,7 +79,7 @@ class Result:
     cheater_state: str = "active"
     job_count: int = 0  # From its first skip.
     undrawn_skip_count: int = 0  # Before its first drawn one.
-    late_job_count: int = 0  # After its first drawn skip, if no colluding screener or span's tolerance passes that.
+    late_job_count: int = 0  # After its first drawn skip, if no colluding screener passed that.
     max_lag_job_count: int = 0  # After any such skip, until its check has ended and lets the cheater work.
     skipped_credit: int = 0
     computed_credit: int = 0  # Still pending, so its conviction took it.

@@ -50,8 +50,8 @@ def simulate_cooperative(scenario: Scenario, seed: int) -> Result:
 
 
 class _Simulation(World):
-    _has_skipped = _has_drawn_skip = _has_detectable_skip = _was_readmitted = False
-    _unstopped_job_count = 0  # Like `Result.late_job_count`, until a dispute lets the cheater work again.
+    _has_skipped = _has_drawn_skip = _has_unvouched_skip = _has_detectable_skip = _was_readmitted = False
+    _unstopped_job_count = 0  # From the first drawn skip that no span passes, until a dispute readmits the cheater.
 
     def __init__(self, scenario: Scenario, seed: int) -> None:
         super().__init__(scenario, seed)
@@ -304,7 +304,7 @@ class _Simulation(World):
 
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
         result, is_skipped = self.result, attempt.skipped_index is not None
-        result.late_job_count += self._has_detectable_skip
+        result.late_job_count += self._has_unvouched_skip
         self._was_readmitted |= bool(self.cheater and self.cheater.disputing_checks)
         self._unstopped_job_count += self._has_detectable_skip and not self._was_readmitted
         self._has_skipped |= is_skipped
@@ -317,6 +317,7 @@ class _Simulation(World):
             result.skipped_credit += attempt.token_count
             self._has_drawn_skip |= check is not None
             if check and not check.is_vouched:
+                self._has_unvouched_skip = True
                 self._has_detectable_skip |= not self._passes_span_check(attempt)
                 self._skip_checks.append((check, result.job_count))
             result.undrawn_skip_count += not self._has_drawn_skip

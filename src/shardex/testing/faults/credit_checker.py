@@ -1,6 +1,7 @@
 """The checker of P5. It compares what clients were told with the ledger at the end of the run."""
 
 import collections
+import heapq
 from collections.abc import Iterator
 
 from shardex.ledger.views import JobState
@@ -110,7 +111,9 @@ def _check_totals(
         for job in lookup.jobs or []:
             if job.state in (JobState.PENDING, JobState.SETTLED):
                 expected_credits[job.member_id] += job.credit
-    unknown_credit = _bound_unknown_credit(history) * (2 if last.screen_count > first.screen_count else 1)  # With fees.
+    job_count = sum(member.job_count for member in last.members) - sum(member.job_count for member in first.members)
+    unknown_job_count = max(0, job_count - sum(len(lookup.jobs or []) for lookup in lookups.values()))
+    unknown_credit = _bound_unknown_credit(history, unknown_job_count, last.screen_count > first.screen_count)
     initial_credits = {member.id: _get_credit(member) for member in first.members}
     earned_credits = {member.id: _get_credit(member) - initial_credits.get(member.id, 0) for member in last.members}
     convicted_ids = {member.id for member in last.members if member.state == "convicted"}
@@ -136,11 +139,17 @@ def _get_credit(member: MemberAccount) -> int:
     return member.pending_credit + member.settled_credit
 
 
-def _bound_unknown_credit(history: History) -> int:
-    """Bound the cost of the requests that a gateway received and then answered with neither an ID nor a refusal."""
+def _bound_unknown_credit(history: History, job_count: int, has_fees: bool) -> int:
+    """Bound the cost of the requests that a gateway received and then answered with neither an ID nor a refusal.
+
+    Only as many were charged as `job_count`, the jobs that no lookup shows, can fill. A fee may double a cost.
+    """
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
-    return sum(
+    requests = history.list_events(Request)
+    costs = (
         prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens)
-        for request in history.list_events(Request)
+        for request in requests
         if request.api_url and not request.request_id and request.status in (0, 200)
     )
+    block_count = min((len({job.block_index for job in each.jobs}) for each in requests if each.jobs), default=1)
+    return sum(heapq.nlargest(job_count // block_count, costs)) * (2 if has_fees else 1)
