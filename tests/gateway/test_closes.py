@@ -52,6 +52,17 @@ async def test_stream_without_a_record_is_closed_after_a_restart(harness, gatewa
     assert await list_credits(harness, request) == [2] * 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-front-ends-close: the earlier one's 15 are paid")
+@simulate
+async def test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoint(harness, gateway):
+    later_frontend = await harness.start_gateway("later")
+    earlier_frontend, request = await start_stream(harness, gateway)
+    gateway.kill()
+    await request.close_stream(earlier_frontend, 15, 15)
+    await request.close_stream(later_frontend, 30, 25)
+    assert await list_credits(harness, request) == [25] * 4
+
+
 @simulate
 async def test_member_that_skipped_work_after_the_last_record_is_convicted(harness, gateway):
     frontend, request = await start_stream(harness, gateway)

@@ -71,7 +71,7 @@ FAULTS = (
     (Step(0, "quorum", STOP, 30),),
     (Step(0, "quorum", KILL, 10), Step(2, "scheduler", KILL, 12), Step(4, "front end", KILL, 10)),
 )
-REVOCATION_FAULT = (Step(0, "scheduler", STOP, 20), Step(0, "front end", KILL, 2), Step(0, "quorum", STOP, 35))
+REVOCATION_FAULT = (Step(0, "scheduler", STOP, 20), Step(0, "front end", STOP, 12), Step(0, "coordinator", KILL, 12))
 
 
 async def run_compound_faults(report: Report, directory: Path, seed: int) -> None:
@@ -107,6 +107,7 @@ class _Scenario:
     fault_periods: dict[str, tuple[float, float]] = dataclasses.field(default_factory=dict)
     epochs: dict[str, Epoch] = dataclasses.field(default_factory=dict)
     revoked_model: Json = dataclasses.field(default_factory=dict)
+    revoking_at_s: float = 0.0  # When the command started; the next is when it returned.
     revoked_at_s: float = 0.0
 
     @property
@@ -116,7 +117,7 @@ class _Scenario:
     async def watch_epochs(self) -> None:
         """Record when each seed becomes public."""
         while True:
-            await asyncio.gather(asyncio.sleep(1), *map(self._read_epochs, range(GATEWAY_COUNT)))
+            await asyncio.gather(asyncio.sleep(2), *map(self._read_epochs, range(GATEWAY_COUNT)))
 
     async def _read_epochs(self, index: int) -> None:
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
@@ -143,6 +144,10 @@ class _Scenario:
             *(send_until_refused(each, index) for each in EXHAUSTED_ACCOUNT_IDS for index in range(GATEWAY_COUNT))
         )
         self.report.check_condition("every gateway refuses an exhausted account", time.monotonic() < deadline_s)
+        for account_id in EXHAUSTED_ACCOUNT_IDS:
+            balance = await self.client.get_json("/v1/balance", key=self.api_keys[account_id])
+            credit = GRANTS[account_id] - balance["spent_credit"] + balance["refunded_credit"]
+            self.report.check_condition(f"P5: account {account_id} is not overdrawn ({credit} left)", credit >= 0)
 
     async def inject_faults(self) -> None:
         async with asyncio.TaskGroup() as self._requests:
@@ -179,7 +184,7 @@ class _Scenario:
 
     async def _inject_fault(self, steps: tuple[Step, ...], model_name: str) -> None:
         client, generator = self.client, self.generator
-        schedulers = await map_schedulers(client)
+        schedulers, model = await map_schedulers(client), await client.get_json(f"/v1/models/{model_name}")
         scheduler_index = generator.choice(sorted(schedulers[model_name]))
         frontend_index = generator.choice(sorted(set(range(GATEWAY_COUNT)).difference(*schedulers.values())))
         for account_id, credit in SCARCE_GRANTS.items():
@@ -200,17 +205,23 @@ class _Scenario:
             await asyncio.sleep(0.1)
         await asyncio.sleep(generator.uniform(2, 5))
         name = "; ".join(f"{step.signal_number.name} to the {step.target}" for step in steps)
-        if steps is REVOCATION_FAULT:
-            name = f"revocation; {name}"
-            self.revoked_model = await client.get_json(f"/v1/models/{model_name}")
-            status, _, errors = await client.coop.run_command("revoke", "--manifest", self.revoked_model["manifest_id"])
-            self.revoked_at_s = time.monotonic()
-            self.report.check_condition("`revoke --manifest` succeeds", status == 0, errors)
         started_at_s = time.monotonic()
-        await asyncio.gather(*(self._run_step(step, model_name, scheduler_index, frontend_index) for step in steps))
+        async with asyncio.TaskGroup() as group:
+            for step in steps:
+                group.create_task(self._run_step(step, model_name, scheduler_index, frontend_index))
+            if steps is REVOCATION_FAULT:
+                name = f"{name}; a revocation; SIGSTOP to the quorum"
+                await self._revoke_model(model)
+                await self._run_step(Step(0, "quorum", STOP, 35), model_name, scheduler_index, frontend_index)
         is_recovered = await wait_until(functools.partial(has_recovered, client), RECOVERY_TIMEOUT_S)
         self.report.check_condition(f"{name}: recovery ({time.monotonic() - started_at_s:.1f} s)", is_recovered)
         self.fault_periods[name] = started_at_s, time.monotonic()
+
+    async def _revoke_model(self, model: Json) -> None:
+        self.revoked_model, self.revoking_at_s = model, time.monotonic()
+        status, _, errors = await self.client.coop.run_command("revoke", "--manifest", model["manifest_id"])
+        self.revoked_at_s = time.monotonic()
+        self.report.check_condition("`revoke --manifest` succeeds", status == 0, errors)
 
     async def _run_step(self, step: Step, model_name: str, scheduler_index: int, frontend_index: int) -> None:
         coop, gateways = self.client.coop, self.client.coop.list_nodes("gateway")
@@ -232,7 +243,7 @@ class _Scenario:
         for node in nodes:
             send_signal(node["process"], step.signal_number)
         await asyncio.sleep(step.duration_s)
-        await asyncio.gather(*(restore_node(coop, node, step.signal_number) for node in nodes))
+        await asyncio.gather(*(restore_node(coop, node, step.signal_number, REQUEST_TIMEOUT_S) for node in nodes))
 
         async def is_ready() -> bool:
             with contextlib.suppress(aiohttp.ClientError):
@@ -240,8 +251,8 @@ class _Scenario:
                     return response.status == 200
             return False
 
-        await wait_until(is_ready, RECOVERY_TIMEOUT_S)
         if step.target != "coordinator":
+            await wait_until(is_ready, RECOVERY_TIMEOUT_S)
             self.outages.append(Outage(index, step.signal_number == KILL, started_at_s, time.monotonic()))
 
     async def check_history(self, directory: Path) -> None:
@@ -259,7 +270,7 @@ class _Scenario:
             stream.excused_token_count = count_excused_tokens(stream, attempts, self.outages)
             stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
-        await check_history(report, client, cheater_ids, gateway_outages=periods)
+        await check_history(report, client, cheater_ids, gateway_outages=periods, records=records)
         check_stream_charges(report, streams, records)
         grants = {self.api_keys[account_id]: credit for account_id, credit in self.grants.items()}
         await check_overdrafts(report, client, grants, records, self.outages)
@@ -289,7 +300,7 @@ class _Scenario:
         name, deadline_s = self.revoked_model["id"], self.revoked_at_s + REVOCATION_TIMEOUT_S
         exchanges = [each for each in self.client.exchanges if each.body["model"] == name]
         running = [
-            each for each in exchanges if each.token_ids and each.started_at_s < self.revoked_at_s < each.ended_at_s
+            each for each in exchanges if each.token_ids and each.started_at_s < self.revoking_at_s < each.ended_at_s
         ]
         self.report.check_condition(f"the load is sufficient: {len(running)} streams are revoked", len(running) >= 5)
         self.report.check_violations(
@@ -308,7 +319,7 @@ class _Scenario:
             return "complete"
         if exchange.client_fault not in ("", ClientFault.RECONNECT.name):
             return "left"
-        if exchange.body["model"] == self.revoked_model["id"] and exchange.ended_at_s > self.revoked_at_s - 5:
+        if exchange.body["model"] == self.revoked_model["id"] and exchange.ended_at_s > self.revoking_at_s:
             return "revoked"
         is_scarce = exchange.api_key not in (self.api_keys[each] for each in ("alice", "bob", "dave"))
         if is_scarce and ("credit" in exchange.error or exchange.status in (402, 503)):

@@ -26,7 +26,7 @@ async def map_schedulers(client: Client, gateway_index: int = 0) -> dict[str, se
     return schedulers
 
 
-async def restore_node(coop: Coop, node: Json, signal_number: int) -> None:
+async def restore_node(coop: Coop, node: Json, signal_number: int, timeout_s: float = STOP_TIMEOUT_S) -> None:
     """Resume or restart a node that got `signal_number`."""
 
     async def has_exited() -> bool:
@@ -35,7 +35,8 @@ async def restore_node(coop: Coop, node: Json, signal_number: int) -> None:
     if signal_number == signal.SIGSTOP:
         send_signal(node["process"], signal.SIGCONT)
     else:
-        await wait_until(has_exited, STOP_TIMEOUT_S)
+        if not await wait_until(has_exited, timeout_s):
+            raise TimeoutError(f"{node['data_dir']} has not exited within timeout_s={timeout_s}")
         await coop.restart_node(node)
 
 

@@ -49,10 +49,16 @@ async def check_history(
     cheater_ids: Container[str],
     has_screens: bool = False,
     gateway_outages: Sequence[tuple[float, float]] = (),
+    records: dict[str, Json] | None = None,
 ) -> None:
-    """`gateway_outages` holds the start and end of each loss of a gateway, by the clock of the exchanges."""
-    await wait_for_checks(report, client)
-    records, members = await fetch_records(client), await client.get_members()
+    """`gateway_outages` holds the start and end of each loss of a gateway, by the clock of the exchanges.
+
+    `records` is the result of `fetch_records`, if the caller has it.
+    """
+    if records is None:
+        await wait_for_checks(report, client)
+        records = await fetch_records(client)
+    members = await client.get_members()
     await check_answers(report, client, records, cheater_ids)
     await check_requests(report, client, records, members, has_screens)
     unconfirmed_ids = {
