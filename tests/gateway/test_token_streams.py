@@ -397,3 +397,20 @@ async def test_mask_is_requested_with_the_token_before_it_and_again_after_a_disc
     assert await sink.compute_mask([1, 3]) == bytes([1, 3])
     sink.add_token(4)  # The last one needs no mask after it.
     assert queries == [[], [1], [1, 2], [1], [1, 3]]
+
+
+@pytest.mark.parametrize("iteration_count", range(10))
+async def test_interrupted_stream_is_not_continued_once_its_client_has_left(iteration_count):
+    sink = ChoiceSink(lambda: Output(10), mock.Mock(), None, lambda: None, lambda: None)
+    stream = TokenStream(
+        1, Choice("account", MANIFEST, [0], 10, Sampling()), sink, mock.Mock(), mock.Mock(), mock.Mock()
+    )
+    task = asyncio.create_task(stream.run([]))
+    await asyncio.sleep(0)
+    stream.handle_message(messages.StreamStarted(1, "request", b"process"))
+    stream.handle_message(messages.AttemptStarted(1, Ticket(b"", "model", 1, 0, Sampling(), [], [], [])))
+    stream.interrupt(StreamInterruptedError(UnavailableError("lost")))
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    with pytest.raises(asyncio.CancelledError if task.cancel() else StreamInterruptedError):
+        await task

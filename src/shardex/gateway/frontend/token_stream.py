@@ -304,7 +304,8 @@ class TokenStream:
     async def _flush_output(self) -> None:
         if self._is_interrupted and self._ending:
             try:
-                await asyncio.wait_for(self._ending, FLUSH_TIMEOUT_S)
+                async with asyncio.timeout(FLUSH_TIMEOUT_S):  # Python 3.11's `wait_for` can lose a cancellation.
+                    await self._ending
             except TimeoutError:
                 raise UnavailableError(f"the client read too little in {FLUSH_TIMEOUT_S:g} s to continue") from None
 
