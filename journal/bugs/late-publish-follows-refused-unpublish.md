@@ -5,10 +5,14 @@ coordinator answers "not published". The first coordinator then resumes, and pub
 
 **Cause.** `Registry.unpublish` raises before it commits, so the name's [last command](paused-coordinator-repeats-publish.md) is unchanged.
 
-**Not fixed.** Both options were considered by reading, and neither was built:
+**Fix.** A refusal is recorded in one of 256 rows of its signer, chosen by the name's hash, and every command's transaction requires that row to be unchanged too (`registry/commands.py`).
+A signer thus adds at most about 35 KB. One mistyped `unpublish` in 256 makes a concurrent command of the same signer ask to be repeated.
+
+**Rejected,** by reading:
 
 - Recording the refused command adds a row for any name that a publisher sends. These rows are never deleted, and coordinators are exempt from the store's
   quota, so a publisher could [fill the store](manifests-fill-store.md). Requiring a stored manifest of that name would miss a coordinator that paused before it stored one.
 - One row per signer is bounded, but a mistyped `unpublish` would then refuse that signer's concurrent commands for other names.
+- Rows that all signers share would let one publisher refuse everyone's commands.
 
-**Test.** `test_late_publish_does_not_follow_an_unpublish_of_an_absent_name` is the expected failure. It delays the request; no process was paused.
+**Tests.** `tests/coordinator/test_late_commands.py`. They delay the request; no process was paused.

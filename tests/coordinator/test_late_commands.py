@@ -15,8 +15,10 @@ from shardex.node.messages import (
     ReplaceMemberApiKey,
     UnpublishModel,
 )
+from shardex.registry import commands
 from shardex.registry.commands import Command, CommandOrder
 from shardex.registry.records import PublisherRecord
+from shardex.store.interface import Selector
 from shardex.trust.identity import Role
 from tests.coordinator.test_members import create_manifest  # noqa: F401
 
@@ -59,9 +61,6 @@ async def test_late_copy_does_not_undo_a_later_model_command(plane, create_manif
         assert (model and model.manifest_id) == (None if versions[2] is None else first.manifest_id)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="late-publish-follows-refused-unpublish: a refusal records no command", raises=AssertionError
-)
 async def test_late_publish_does_not_follow_an_unpublish_of_an_absent_name(plane, create_manifest):  # noqa: F811
     publisher = await plane.start_node("publisher", Role.PUBLISHER)
     manifest = create_manifest(publisher.identity)
@@ -98,6 +97,32 @@ async def test_late_copy_of_a_claim_revives_no_api_key(plane, monkeypatch):
 async def test_command_that_pauses_before_its_commit_is_not_applied(plane):
     async with plane.operator.open_registry() as registry:
         order = CommandOrder(registry.store, "commands")
-        paused, later = [await order.begin_transaction("subject", Command("")) for _ in range(2)]
+        paused, later = [await order.begin_transaction("subject", "caller", Command("")) for _ in range(2)]
         assert await later.commit() is not None
         assert await paused.commit() is None
+
+
+async def test_refusals_have_few_rows_and_end_no_command_of_another_caller(plane, monkeypatch):
+    monkeypatch.setattr(commands, "MAX_REFUSAL_ROW_COUNT", 4)
+    async with plane.operator.open_registry() as registry:
+        order = registry.model_commands
+        other_transaction = await order.begin_transaction("0", "other", Command(""))
+        for name in map(str, range(40)):
+            command = Command(await order.read_last_id(name, "signer"))
+            for _ in range(2):  # A repetition gets the same answer, as after a lost response.
+                with pytest.raises(NotFoundError, match="not published"):
+                    await registry.unpublish(name, "signer", command)
+        keys = (await registry.store.read(Selector("", is_prefix=True, keys_only=True))).entries
+        assert sum("model_commands/rows/" in key for key in keys) == 4
+        assert await other_transaction.commit() is not None
+
+
+async def test_refusal_and_a_concurrent_command_do_not_both_commit(plane):
+    async with plane.operator.open_registry() as registry:
+        for caller_id, is_first_refused in (("a", True), ("b", False)):
+            first, second = [
+                await registry.model_commands.begin_transaction(caller_id, caller_id, Command(""), is_refused)
+                for is_refused in (is_first_refused, not is_first_refused)
+            ]
+            assert await first.commit() is not None
+            assert await second.commit() is None

@@ -126,10 +126,10 @@ async def registry():
 async def test_released_model_can_be_unpublished_and_published_in_order(registry):
     (manifest,) = registry.list_current_manifests()
     signer_id = manifest.content.signer_id
-    unpublishing = Command(await registry.model_commands.read_last_id("model"))
+    unpublishing = Command(await registry.model_commands.read_last_id("model", signer_id))
     await registry.unpublish("model", signer_id, unpublishing)
     assert await registry.models.get("model") is None
-    await registry.publish(manifest, command=Command(await registry.model_commands.read_last_id("model")))
+    await registry.publish(manifest, command=Command(await registry.model_commands.read_last_id("model", signer_id)))
     with pytest.raises(InvalidInputError, match="another command has changed"):
         await registry.unpublish("model", signer_id, unpublishing)
     assert (await registry.models.get("model")).manifest_id == manifest.manifest_id
@@ -139,7 +139,7 @@ async def test_released_member_can_claim_and_replace_its_api_key(registry):
     member_id, released_keys = min(registry.members.rows), dict(registry.api_keys.rows)
     for api_key in ("first", "second"):
         service = AccountService(mock.Mock(), registry, None, "")  # Each one limits a member's rate of replacements.
-        command = Command(await registry.api_key_commands.read_last_id(member_id))
+        command = Command(await registry.api_key_commands.read_last_id(member_id, member_id))
         request = ReplaceMemberApiKey(compute_secret_digest(api_key), command)
         await service._replace_api_key(SimpleNamespace(peer_id=member_id), request)
         await registry.refresh()

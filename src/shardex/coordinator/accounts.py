@@ -40,14 +40,16 @@ class AccountService:
         return self._views.get(connection.peer_id) or MemberView()
 
     async def _read_command_id(self, connection: Connection, request: GetApiKeyCommandId) -> str:
-        return await self._registry.api_key_commands.read_last_id(connection.peer_id)
+        return await self._registry.api_key_commands.read_last_id(connection.peer_id, connection.peer_id)
 
     async def _replace_api_key(self, connection: Connection, request: ReplaceMemberApiKey) -> ApiLocation:
         member_id, api_keys = connection.peer_id, self._registry.api_keys
         if get_monotonic_s() - self._key_replaced_at_s.get(member_id, -math.inf) < MIN_KEY_REPLACEMENT_INTERVAL_S:
             raise OverloadedError(f"a member may replace its API key once in {MIN_KEY_REPLACEMENT_INTERVAL_S:g} s")
         self._key_replaced_at_s[member_id] = get_monotonic_s()
-        while transaction := await self._registry.api_key_commands.begin_transaction(member_id, request.command):
+        while transaction := await self._registry.api_key_commands.begin_transaction(
+            member_id, member_id, request.command
+        ):
             await api_keys.refresh()
             own_digests = {digest for digest, key in api_keys.rows.items() if key.account_id == member_id}
             if request.key_digest not in own_digests:

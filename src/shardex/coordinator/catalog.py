@@ -98,7 +98,7 @@ class CatalogService:
         return [service.address for service in self._registry.list_services(Role.REPLICA)]
 
     async def _read_command_id(self, connection: Connection, request: GetModelCommandId) -> str:
-        return await self._registry.model_commands.read_last_id(request.name)
+        return await self._registry.model_commands.read_last_id(request.name, connection.peer_id)
 
     async def _publish_manifest(self, connection: Connection, request: PublishManifest) -> str:
         manifest = verify_manifest(request.signed)

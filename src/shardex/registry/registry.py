@@ -230,7 +230,7 @@ class Registry:
 
         replace_model(await self.models.get(name))  # Refuses before the manifest is stored.
         await self._store_manifest(manifest)
-        while transaction := await self.model_commands.begin_transaction(name, command):
+        while transaction := await self.model_commands.begin_transaction(name, model.signer_id, command):
             current, revision = await self.models.get_with_revision(name)
             row = replace_model(current) or current or model
             self.models.add_condition(transaction, name, revision)
@@ -261,16 +261,18 @@ class Registry:
         """Delete `name`. Its manifests stay valid, so running requests and pending checks finish."""
         while True:
             model, revision = await self.models.get_with_revision(name)
-            if not (transaction := await self.model_commands.begin_transaction(name, command)):
+            is_refused = model is None or model.signer_id != signer_id
+            if not (transaction := await self.model_commands.begin_transaction(name, signer_id, command, is_refused)):
                 return
-            if model is None:
-                raise NotFoundError(f"model={name!r} is not published")
-            if model.signer_id != signer_id:
-                raise UnauthorizedError(f"model name={name!r} belongs to signer_id={model.signer_id}")
             self.models.add_condition(transaction, name, revision)
-            self.models.add_delete(transaction, name)
+            if not is_refused:
+                self.models.add_delete(transaction, name)
             if await transaction.commit() is not None:
-                return
+                break
+        if model is None:
+            raise NotFoundError(f"model={name!r} is not published")
+        if is_refused:
+            raise UnauthorizedError(f"model name={name!r} belongs to signer_id={model.signer_id}")
 
     async def revoke(self, revocation: Revocation, reason: str = "") -> None:
         """Return once `revocation` is durable. That of a member is a conviction for `reason`, without evidence."""
