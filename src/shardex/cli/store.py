@@ -33,7 +33,13 @@ _REISSUE_STEPS = """\
 Balances are kept. Now:
   - Create keys again, yours first: `shardex api-key create ACCOUNT --admin --save`. Members run `api-key claim`.
   - Send new invitations, also to members and publishers that enrolled after the backup. They keep their keys.
-  - Repeat any later `service remove`, `publish` and `unpublish`."""
+  - Repeat any later `service remove` and `publish`."""
+_RESTORED_MODELS = """\
+The backup publishes these models: {}.
+A coordinator repeats each later `unpublish` that its data directory records. Check the result with `shardex status`."""
+_OMITTED_FILES = """\
+A backup holds balances, but not the receipt archive, which `tainted` and the lookup of past requests need.
+That is in archive/ of the coordinators and replicas. Model files and large evidence files are on the replicas."""
 
 app = typer.Typer(no_args_is_help=True, help="Run, back up and restore the store.")
 
@@ -105,6 +111,7 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
 
     summary = run_async(_transfer_backup(expire_access_and_back_up, url, data_directory, file))
     print(f"Wrote {summary.key_count} keys ({summary.size_bytes} bytes) to {file}")
+    print(f"{_OMITTED_FILES}\nCopy those separately.")
 
 
 @app.command("restore")
@@ -120,8 +127,13 @@ def restore_store(
     async def restore_and_expire_access(store: Store, path: Path) -> BackupSummary:
         summary = await restore_backup(store, path, is_rollback=not keeps_access)
         print(f"Restored {summary.key_count} keys from {file}")
+        print(f"{_OMITTED_FILES}\nIf every copy was lost, put yours back before you start the services.")
         if not keeps_access:
-            print(_REISSUE_STEPS.format(*await expire_uncertain_access(Registry(store))))
+            registry = Registry(store)
+            print(_REISSUE_STEPS.format(*await expire_uncertain_access(registry)))
+            await registry.models.refresh()
+            if registry.models.rows:
+                print(_RESTORED_MODELS.format(", ".join(map(repr, sorted(registry.models.rows)))))
         return summary
 
     run_async(_transfer_backup(restore_and_expire_access, _get_store_url(data_directory), data_directory, file))

@@ -11,6 +11,7 @@ from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.service import PlacementService
 from shardex.coordinator.redundancy import RedundancyMonitor
 from shardex.coordinator.settler_process import SettlerProcess
+from shardex.coordinator.unpublished import UnpublishedNames
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
 from shardex.swarm.tracker import Tracker
@@ -33,6 +34,7 @@ async def run_coordinator(node: Node) -> None:
     dial_replicas()
     Tracker(endpoint, node.trust)
     catalog = CatalogService(endpoint, registry)
+    unpublished = UnpublishedNames(registry.models, node.data_directory)
     api_authority_pem = ApiAuthority(authority.identity).create_root_pem()
     AccountService(endpoint, registry, create_reader(node.store, registry, endpoint), api_authority_pem)
     enrolment = EnrolmentService(endpoint, registry, authority, node.directory.authority_path.read_text())
@@ -61,6 +63,7 @@ async def run_coordinator(node: Node) -> None:
     try:
         await run_together(
             leases.run(list(node.trust.revocations.values())),
+            unpublished.run(),
             writer.run(),
             placement.run(),
             catalog.run(),
