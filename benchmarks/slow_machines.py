@@ -286,6 +286,7 @@ class World:
             loaders=loaders,
             get_member=members.get,
             has_other_scheduler=lambda _: len(self.models) > 1,
+            is_changing_owner=lambda *_: False,
             find_way=lambda _, second: second.address,
             introducer=types.SimpleNamespace(revision=0),
         )

@@ -45,11 +45,13 @@ def create_mock_router(side_effect=None, linked_by_s=0.0):
     return router
 
 
-def create_chains(data_directory, router, has_other_scheduler=False):
+def create_chains(data_directory, router, has_other_scheduler=False, is_changing_owner=False):
     auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
     auditor.replica_prober.unresponsive_ids = set()
     node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
-    directory = mock.Mock(has_other_scheduler=lambda _: has_other_scheduler)
+    directory = mock.Mock(
+        has_other_scheduler=lambda _: has_other_scheduler, is_changing_owner=lambda *_: is_changing_owner
+    )
     return Chains(node, directory, router, auditor, AdmissionControl(Deadlines()))
 
 
@@ -131,7 +133,7 @@ async def test_request_without_a_route_leaves_for_another_scheduler(
 def create_full_chains(model, tmp_path):
     """Return a function that creates chains whose window is full for `duration_s`, and a function to send requests."""
 
-    def create(duration_s):
+    def create(duration_s, **directory_state):
         loop, request_ids = asyncio.get_running_loop(), itertools.count()
         free_at_s = loop.time() + duration_s
 
@@ -154,7 +156,7 @@ def create_full_chains(model, tmp_path):
                 chains.admission.release_request(request)
             return loop.time() - started_at_s
 
-        chains = create_chains(tmp_path, create_mock_router(select_members))
+        chains = create_chains(tmp_path, create_mock_router(select_members), **directory_state)
         return chains, send_request
 
     return create
@@ -166,6 +168,20 @@ def create_full_chains(model, tmp_path):
 async def test_request_on_an_idle_chain_waits_for_a_full_window(create_full_chains, duration_s, previous_members):
     _, send_request = create_full_chains(duration_s)
     assert await send_request(previous_members=previous_members) == pytest.approx(duration_s, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("has_other_scheduler", "is_changing_owner", "expected_s"),
+    [(True, True, -0.25), (True, False, 5), (False, True, 5)],
+)
+@run_in_virtual_time
+async def test_request_waits_for_the_checks_of_moved_members_only_without_another_scheduler(
+    create_full_chains, has_other_scheduler, is_changing_owner, expected_s
+):
+    _, send_request = create_full_chains(
+        5, has_other_scheduler=has_other_scheduler, is_changing_owner=is_changing_owner
+    )
+    assert await send_request() == pytest.approx(expected_s, abs=0.01)
 
 
 @run_in_virtual_time

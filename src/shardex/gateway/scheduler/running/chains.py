@@ -155,12 +155,12 @@ class Chains:
                     raise
                 needs_larger_member = not self._router.has_unavailable_block(manifest_id, model.layout.block_count)
                 now_s = get_monotonic_s()
-                awaits_window = (
-                    isinstance(error, OverloadedError) and not is_aborted() and self._can_await_checks(model)
-                )
-                can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
                 # Another scheduler is sooner than a new holder, unless this one's members keep the stream's caches.
                 can_leave = source is None and self._directory.has_other_scheduler(model.manifest)
+                awaits_window = (
+                    isinstance(error, OverloadedError) and not is_aborted() and self._can_await_checks(model, can_leave)
+                )
+                can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
                 may_wait = isinstance(error, OverloadedError) and now_s < started_at_s + SHARED_MODEL_ROUTE_TIMEOUT_S
                 if awaits_window and now_s < window_deadline_s:
                     if not generated_ids:
@@ -221,11 +221,16 @@ class Chains:
         block_counts = {each.manifest_id: len(each.content.blocks) for each in manifests}
         self._router.maintain_chains(block_counts, self.admission.planner.compute_mean_ages_s(get_monotonic_s()))
 
-    def _can_await_checks(self, model: Model) -> bool:
-        """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas."""
+    def _can_await_checks(self, model: Model, can_leave: bool) -> bool:
+        """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas.
+
+        A request that `can_leave` for another scheduler does not wait for the checks of moved members either.
+        """
+        unresponsive_ids, manifest_id = self.auditor.replica_prober.unresponsive_ids, model.manifest.manifest_id
         if not self.admission.planner.is_idle:
             return False
-        unresponsive_ids, manifest_id = self.auditor.replica_prober.unresponsive_ids, model.manifest.manifest_id
+        if can_leave and self._directory.is_changing_owner(manifest_id, model.layout.block_count):
+            return False
         return not unresponsive_ids or not any(
             unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
             for index in range(model.layout.block_count)
