@@ -12,6 +12,7 @@ on average, which is fitted to journal/slow-machines.md.
 | calm | No machine is slow. |
 | tenants | Each machine's share is drawn again about every 15 s: 19% on average, and up to 55%. |
 | kill, pause, slow | Halfway, a tenth of the members end, stop answering, or keep a third of their speed. |
+| surge | Halfway, a second model with a third of the partitions gets SURGE_RATE_PER_S more per chain, for 12 s. |
 | stall | Halfway, all members stop for 1 s. |
 """
 
@@ -30,6 +31,8 @@ import time
 import types
 from pathlib import Path
 from unittest import mock
+
+from msgspec.structs import replace
 
 from shardex.audit.rates import REPLICA_MODE_RATE
 from shardex.chain.hop_times import HopTimes
@@ -65,7 +68,7 @@ WARM_UP_S = 60.0
 MEAN_BURST_DURATION_S = 15.0
 PROMPT_PASS_ROW_COUNT = 512
 LINK_ROUND_TRIP_COUNT = 5
-KERNEL_S = 0.2  # Of a mean request.
+SURGE_RATE_PER_S, SURGE_DURATION_S = 18.0, 12.0
 MESSAGE_S = 0.0006  # Of a member's time. The network is tunnelled on its cores.
 TIME_SLICE_S = 0.01
 FRAME_S = 0.0002  # Of the scheduler's time.
@@ -78,6 +81,7 @@ Step = collections.namedtuple("Step", "attempt position row_count")
 class Machine:
     def __init__(self, stolen_share):
         self.stolen_share, self.queueing_s = stolen_share, 0.0
+        self.prompt_stretch = 1.0
 
     def draw_wait_s(self):
         return random.expovariate(1 / (0.002 + 0.2 * self.stolen_share**2 + self.queueing_s))
@@ -148,6 +152,7 @@ class SimulatedMember(MemberState):
             return
         compute_s = world.slowdown * (compute_s + costs.pass_s - HOP_OVERHEAD_S)
         stretch = 1 / (1 - self.machine.stolen_share) + self.machine.queueing_s / TIME_SLICE_S
+        stretch *= self.machine.prompt_stretch if steps[0].row_count > 1 else 1.0
         overhead_s, self.message_count = self.message_count * MESSAGE_S, 0
         duration_s = (compute_s + overhead_s) * stretch
         report.pass_count += 1
@@ -247,11 +252,14 @@ class World:
     def __init__(self, layout, options, data_directory):
         self.options, self.loop, self.costs = options, asyncio.get_running_loop(), CostModel(layout, DEADLINES)
         hop_s = self.costs.compute_prompt_cost(1450).hop_s * 1155 / 1450 + 211 * self.costs.compute_step_s(1320)
-        self.slowdown = KERNEL_S / (layout.block_count * hop_s)
+        self.slowdown = options.kernel_s / (layout.block_count * hop_s)
         self.gateway_machine, *self.machines = (Machine(options.stolen_share) for _ in range(1 + MACHINE_COUNT))
+        for machine in self.machines:  # A busy core runs a short pass at once, but a prompt only in turns.
+            machine.prompt_stretch = random.uniform(1, options.max_prompt_stretch)
         self.models = [
             Model(types.SimpleNamespace(manifest_id=name), layout) for name in map(str, range(options.partition_count))
         ]
+        self._partitions = [self.models]  # By the index of the model that clients name.
         self.directory = self._create_directory(layout.block_count)
         self.admission, self.router = (
             AdmissionControl(DEADLINES),
@@ -383,7 +391,7 @@ class World:
 
         while True:
             step_shares = self.admission.planner.step_shares
-            chain_counts = {model.manifest.manifest_id: 1 for model in self.models}
+            chain_counts = {model.manifest.manifest_id: 1 for model in self._partitions[arrival.model_index]}
             weights = compute_weights(chain_counts, {key: SchedulerLoad(step_shares.get(key)) for key in chain_counts})
             for model in (self.models[int(key)] for key in rank_schedulers(weights, None)[:MAX_TRY_COUNT]):
                 arguments = model.manifest, [0] * arrival.prompt_tokens, arrival.output_tokens, Sampling()
@@ -425,6 +433,15 @@ class World:
         finally:
             self.admission.release_request(request)
 
+    def _add_surge(self, arrivals, seed):
+        count, start_s = len(self.models) // 3, WARM_UP_S + self.options.duration_s / 2
+        self._partitions = [self.models[count:], self.models[:count]]
+        rate_per_s = count * self.options.chain_count * SURGE_RATE_PER_S
+        surge = generate_arrivals("full", rate_per_s, SURGE_DURATION_S, 1, 8192, seed + 1)
+        arrivals = [replace(each, model_index=int(index % 6 == 0)) for index, each in enumerate(arrivals)]
+        arrivals += [replace(each, model_index=1, arrival_s=start_s + each.arrival_s) for each in surge]
+        return sorted(arrivals, key=lambda each: each.arrival_s)
+
     async def run_scenario(self, scenario, seed):
         block_counts = {model.manifest.manifest_id: model.layout.block_count for model in self.models}
 
@@ -436,7 +453,7 @@ class World:
         if scenario == "tenants":
             machines = *self.machines, self.gateway_machine
             tasks += [self.vary_tenants(each, random.Random(random.random())) for each in machines]
-        elif scenario != "calm":
+        elif scenario not in ("calm", "surge"):
             delay_s = WARM_UP_S + self.options.duration_s / 2
             self.loop.call_later(delay_s, self.inject_fault, scenario, random.Random(seed))
         services, started_at_s, results = list(map(start_task, tasks)), self.loop.time(), []
@@ -444,9 +461,10 @@ class World:
             len(self.models) * self.options.chain_count * self.options.rate,
             WARM_UP_S + self.options.duration_s,
         )
-        for arrival in generate_arrivals("full", rate_per_s, duration_s + 20, 1, 8192, seed):
+        arrivals = generate_arrivals("full", rate_per_s, duration_s + 20, 1, 8192, seed)
+        for arrival in self._add_surge(arrivals, seed) if scenario == "surge" else arrivals:
             await asyncio.sleep(started_at_s + arrival.arrival_s - self.loop.time())
-            result = types.SimpleNamespace(miss=None, deadline_s=math.inf)
+            result = types.SimpleNamespace(miss=None, deadline_s=math.inf, model_index=arrival.model_index)
             is_measured = WARM_UP_S <= arrival.arrival_s < duration_s
             results += [result] * is_measured
             start_task(self.run_request(arrival, is_measured, result))
@@ -454,6 +472,7 @@ class World:
         assert not any(task.done() for task in services)
         counts, planner, now_s = self.counts, self.admission.planner, self.loop.time()
         counts.update(each.miss or ("late" if now_s > each.deadline_s else "on time") for each in results)
+        counts["misses of the surging model"] = sum(bool(each.miss) for each in results if each.model_index)
         counts.update({f"refusals {cause.value}": count for cause, count in planner.refusal_counts.items()})
         counts.update({f"failovers {key.value}": count for key, count in self.chains.watchdog.failover_counts.items()})
         counts["relayed edges"], counts["measured"] = self.chains.inner_edge_counts[True], len(results)
@@ -489,7 +508,7 @@ def format_results(results):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall"])
+    parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall", "surge"])
     parser.add_argument("--rate", type=float, default=2.0, help="Requests/s per chain; 2 is the co-op's target.")
     parser.add_argument("--chain-count", type=int, default=1, help="Per partition.")
     parser.add_argument("--partition-count", type=int, default=6)
@@ -502,6 +521,8 @@ def main():
     )
     parser.add_argument("--core-count", type=float, default=100.0, help="That the members of one scheduler share.")
     parser.add_argument("--replica-utilization", type=float, default=0.5, help="Without faults.")
+    parser.add_argument("--max-prompt-stretch", type=float, default=1.0, help="Of a prompt's time, by machine.")
+    parser.add_argument("--kernel-s", type=float, default=0.2, help="The members' computation for a mean request.")
     parser.add_argument("--seed-count", type=int, default=8)
     parser.add_argument("--first-seed", type=int, default=0)
     options = parser.parse_args()
