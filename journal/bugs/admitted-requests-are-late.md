@@ -28,6 +28,8 @@ long prompts for as long as short requests keep the gateway busy. It needs a spe
 **Fix for long prompts.** The [cost model](../cost-model.md) fits how much contention stretches the recent prompts of all routes, and the fit decays without samples. A prompt must also
 fit the scheduler's limit whole, so an idle scheduler admits two of 8,000 tokens at once.
 
+**Fix for remote members and saturated gateways.** [Busy machines](../busy-machines.md) has the limit of a remote scheduler, and that of a front end.
+
 **What remains.** An idle scheduler admits a burst worth about 3 s of one core before it has measured any delay. With under two cores per scheduler, some of that burst is late.
 A scheduler also sees none of the time that a request has spent at another gateway.
 
