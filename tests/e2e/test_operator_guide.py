@@ -15,6 +15,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from cryptography import x509
 
 from shardex.cli import roles
 from shardex.cluster.processes import PortAllocator
@@ -133,6 +134,9 @@ def test_cooperative_is_built_by_commands_alone(tmp_path, monkeypatch):
         assert all("shardex_lease_remaining_seconds" in read_url(url) for url in metrics_urls)
 
         member_key = json.loads(run_shardex("api-key", "claim", *volunteer, "--json"))["api_key"]
+        monkeypatch.setenv("TEST_AUTHORITY_FILE", str(authority_path := tmp_path / ".shardex" / "api-authority.pem"))
+        root = x509.load_pem_x509_certificate(authority_path.read_bytes())
+        assert root.extensions.get_extension_for_class(x509.NameConstraints).critical
         poll_until(lambda: json.loads(read_url(f"{api_url}/v1/balance", member_key))["pending_credit"] > 0)
         member_cluster = ("--cluster", tmp_path / ".shardex" / "cluster.json")
         assert json.loads(run_shardex("balance", *member_cluster, "--json"))["pending_credit"] > 0

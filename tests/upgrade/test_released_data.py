@@ -138,7 +138,7 @@ async def test_released_model_can_be_unpublished_and_published_in_order(registry
 async def test_released_member_can_claim_and_replace_its_api_key(registry):
     member_id, released_keys = min(registry.members.rows), dict(registry.api_keys.rows)
     for api_key in ("first", "second"):
-        service = AccountService(mock.Mock(), registry, None, "")  # Each one limits a member's rate of replacements.
+        service = AccountService(mock.Mock(), registry, None, None)  # Each one limits a member's rate of replacements.
         command = Command(await registry.api_key_commands.read_last_id(member_id, member_id))
         request = ReplaceMemberApiKey(compute_secret_digest(api_key), command)
         await service._replace_api_key(SimpleNamespace(peer_id=member_id), request)

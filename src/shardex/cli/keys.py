@@ -152,9 +152,9 @@ def claim_member_api_key(
     write_cluster_file(cluster_path, ClusterDescription(api.urls, api_key, api_authority_pem=api.authority_pem))
     authority_path = directory.path / API_AUTHORITY_FILE_NAME
     if api.authority_pem:
-        write_atomically(authority_path, api.authority_pem.encode())
+        write_atomically(authority_path, api.constrained_authority_pem.encode())
     if is_json:
-        print_json({"api_urls": api.urls, "api_key": api_key, "api_authority_pem": api.authority_pem})
+        print_json({"api_urls": api.urls, "api_key": api_key, "api_authority_pem": api.constrained_authority_pem})
     else:
         print(f"API key: {api_key}\nAPI: {' '.join(api.urls)}\nTry: shardex balance --cluster {cluster_path}")
         if api.authority_pem:

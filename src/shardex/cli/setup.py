@@ -29,6 +29,7 @@ from shardex.node.config import (
     read_config_file,
 )
 from shardex.store.server.provisioning import load_store_cluster
+from shardex.trust.api_certificates import list_https_hosts
 from shardex.trust.identity import Role
 
 
@@ -107,8 +108,10 @@ def provision_service(
         if config.uses_api_tls and not config.api_certificate_file:
             description.api_authority_pem = operator.api_authority.create_root_pem()
             authority_path = operator.path.resolve() / API_AUTHORITY_FILE_NAME
-            write_atomically(authority_path, description.api_authority_pem.encode())
+            hosts = list_https_hosts(description.api_urls)
+            write_atomically(authority_path, operator.api_authority.create_constrained_root_pem(hosts).encode())
             print(f"Clients of {api_url} must trust {authority_path}, as with SSL_CERT_FILE")
+            print(f"It is valid only for {', '.join(hosts)}; an earlier copy is not valid for a new host")
         write_cluster_file(locate_cluster_file(cluster_path), description)
     print(f"Provisioned {role} {node_id}")
     print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")

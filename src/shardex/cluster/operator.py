@@ -83,7 +83,8 @@ class Operator:
         if role in SERVICE_ROLES and (self.path / CREDENTIALS_FILE_NAME).exists():
             write_atomically(path / CREDENTIALS_FILE_NAME, (self.path / CREDENTIALS_FILE_NAME).read_bytes())
         if role == Role.GATEWAY and config.uses_api_tls and not config.api_certificate_file:
-            hosts = {urlsplit(config.get_api_url()).hostname or "", config.get_advertised_host()}
+            # With a second name, clients' constrained roots would refuse a new gateway behind their load balancer.
+            hosts = [urlsplit(config.get_api_url()).hostname or ""]
             write_atomically(directory.api_certificate_path, self.api_authority.issue_certificate(hosts).encode())
         return identity.node_id, config
 

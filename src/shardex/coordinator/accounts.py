@@ -13,6 +13,7 @@ from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
+from shardex.trust.api_certificates import ApiAuthority, list_https_hosts
 from shardex.trust.identity import Role
 
 MAX_CREDIT_AGE_S = 5.0
@@ -20,8 +21,10 @@ MIN_KEY_REPLACEMENT_INTERVAL_S = 60.0
 
 
 class AccountService:
-    def __init__(self, endpoint: Endpoint, registry: Registry, reader: LedgerReader, api_authority_pem: str) -> None:
-        self._api_authority_pem = api_authority_pem
+    def __init__(
+        self, endpoint: Endpoint, registry: Registry, reader: LedgerReader, api_authority: ApiAuthority
+    ) -> None:
+        self._api_authority = api_authority
         self._registry = registry
         self._reader = reader
         self._views: dict[str, MemberView] = {}  # One ledger read serves every member.
@@ -61,5 +64,13 @@ class AccountService:
                 api_keys.add_delete(transaction, digest)
             if await transaction.commit() is not None:
                 break
-        urls = [service.api_url for service in self._registry.list_services(Role.GATEWAY)]
-        return ApiLocation(urls, self._api_authority_pem if any(url.startswith("https:") for url in urls) else "")
+        return self._create_api_location()
+
+    def _create_api_location(self) -> ApiLocation:
+        gateways, authority = self._registry.list_services(Role.GATEWAY), self._api_authority
+        urls = [gateway.api_url for gateway in gateways]
+        if not (hosts := list_https_hosts(urls)):
+            return ApiLocation(urls)
+        node_hosts = {gateway.address.host for gateway in gateways}  # The certificates of 066d9f5 name these too.
+        constrained_pem = authority.create_constrained_root_pem({*hosts, *node_hosts})
+        return ApiLocation(urls, authority.create_root_pem(), constrained_pem)

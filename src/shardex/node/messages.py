@@ -165,7 +165,8 @@ class GetMemberCredit(Request[MemberView]):
 
 class ApiLocation(Struct, array_like=True):
     urls: list[str]
-    authority_pem: str  # Empty if no URL is HTTPS.
+    authority_pem: str = ""  # For the cluster file. Empty if no URL is HTTPS.
+    constrained_authority_pem: str = ""  # For other clients; see trust.api_certificates.
 
 
 class GetApiKeyCommandId(Request[str]):
