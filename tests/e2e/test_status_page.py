@@ -40,6 +40,22 @@ window.fetch = async (path, options) => {
 };
 0
 """
+DISTANCE_TO_END_SCRIPT = "transcript.scrollHeight - transcript.scrollTop - transcript.clientHeight"
+# The test sends each event of the answer with `sendText`, which returns once two frames have been drawn.
+MANUAL_STREAM_SCRIPT = """
+const originalFetch = fetch;
+window.fetch = async (path, options) => {
+  if (!path.endsWith("completions")) return originalFetch(path, options);
+  const start = (controller) => (window.sendText = async (content) => {
+    const event = JSON.stringify({ choices: [{ delta: { content } }] });
+    controller.enqueue(new TextEncoder().encode(`data: ${event}\\n\\nid: hold:0:1\\n\\n`));
+    while (!transcript.textContent.endsWith(content)) await new Promise(requestAnimationFrame);
+    for (const _ of [0, 1]) await new Promise(requestAnimationFrame);
+  });
+  return new Response(new ReadableStream({ start: (controller) => void start(controller) }));
+};
+0
+"""
 
 
 @pytest.fixture(scope="module")
@@ -262,7 +278,8 @@ async def test_tables_show_exact_and_net_credit(cluster, pages):
     await script_responses(page, "**/v1/members", (200, {"data": [member | {"voided_credit": 7, "settled_credit": 5}]}))
     await enter_key(page, cluster.description.api_key)
     await expect(page.locator("#balances td")).to_have_text(["aliceyou", f"{2**60 - 1:,}", "0", "700"])
-    await expect(page.locator("#members td")).to_have_text(["ab" * 6, "convicted", "", "1", "0", "7", "5"])
+    expected_cells = ["ab" * 6, "convicted", "", "1", "0", "7", "5"]
+    await expect(page.locator("#members td")).to_have_text(expected_cells, use_inner_text=True)
 
 
 async def test_long_answer_does_not_force_a_layout_per_token(cluster, pages):
@@ -344,6 +361,102 @@ async def test_own_member_is_first_among_6000_and_others_can_be_found(cluster, p
         await expect(page.get_by_text("a check awaits its data")).to_be_visible()
 
 
+async def test_transcript_follows_its_end_only_while_the_reader_is_there(cluster, pages):
+    for page in pages:
+        await page.evaluate(MANUAL_STREAM_SCRIPT)
+        await enter_key(page, cluster.description.api_key)
+        await send_message(page, "Hello")
+        while not await page.evaluate("'sendText' in window"):
+            await asyncio.sleep(0.05)
+        await page.evaluate("text => sendText(text)", "first\n" * 50)
+        assert await page.evaluate(DISTANCE_TO_END_SCRIPT) <= 1
+        await page.evaluate("transcript.scrollTop = 100")
+        await page.evaluate("text => sendText(text)", "second\n" * 50)
+        assert await page.evaluate("transcript.scrollTop") == 100
+        await page.evaluate("transcript.scrollTop = transcript.scrollHeight")
+        await page.evaluate("text => sendText(text)", "third\n" * 50)
+        assert await page.evaluate(DISTANCE_TO_END_SCRIPT) <= 1
+
+
+async def test_cost_of_a_long_answer_is_not_clipped(cluster, pages):
+    for page in pages:
+        await enter_key(page, cluster.description.api_key)
+        await record_chats(page)
+        await page.select_option("#chat-model", "standin-1")
+        await send_message(page, "A long message. " * 100)
+        await expect(page.locator("#transcript small")).to_contain_text("credit · balance")
+        await page.evaluate("new Promise(requestAnimationFrame)")
+        assert await page.evaluate("transcript.scrollTop") > 0
+        assert await page.evaluate(DISTANCE_TO_END_SCRIPT) <= 1
+
+
+def create_member(id_byte, state, **fields):
+    credit = {"pending_credit": 12_345_678, "voided_credit": 0, "settled_credit": 123_456_789}
+    return {"id": id_byte * 32, "state": state, "model": None, "job_count": 1} | credit | fields
+
+
+async def test_members_show_disputes_and_voided_credit_at_every_width(cluster, pages):
+    members = [
+        create_member("aa", "active", is_disputed=True),
+        create_member("bb", "convicted", is_disputed=True, voided_credit=87_654_321),
+        create_member("cc", "active", is_disputed=False),
+    ]
+    for page in pages:
+        rows = page.locator("#members tbody tr")
+        await script_responses(page, "**/v1/members", (200, {"data": members}))
+        await enter_key(page, cluster.description.api_key)
+        await expect(rows).to_have_count(3)
+        assert ["disputed" in text for text in await rows.all_inner_texts()] == [True, False, False]
+        assert (await rows.nth(1).inner_text()).count("87,654,321") == 1
+        await page.fill("#members-search", "disputed")
+        await expect(rows).to_contain_text(["aa" * 6])
+        await expect(rows).to_have_count(1)
+        await page.fill("#members-search", "")
+        await page.get_by_text("What the states and credit mean").click()
+        await expect(page.get_by_text("stays pending, with no time limit")).to_be_visible()
+
+
+async def test_warning_follows_a_suspension_and_survives_a_failed_lookup(cluster, pages):
+    page, member = pages[0], create_member("aa", "active")
+    record = {"jobs": [{"member_id": member["id"], "credit": 10, "state": "pending"}], "tainted": False}
+    await script_responses(page, "**/v1/chat/completions", (200, encode_stream(["a"], shardex=record)))
+    await script_responses(page, "**/v1/members", (200, {"data": [member]}))
+    await script_responses(page, "**/v1/requests/id", (200, record))
+    await enter_key(page, cluster.description.api_key)
+    await send_message(page, "Hello")
+    await expect(page.locator(".assistant")).to_contain_text("10 credit · balance")
+    voided_record = {"jobs": [record["jobs"][0] | {"state": "voided"}], "tainted": True}
+    for state, lookup, expected in [
+        ("suspended", (200, record | {"tainted": True}), r"jobs, 10 credit.*in doubt\.$"),
+        ("active", (200, record), r"jobs, 10 credit · balance [\d,]+$"),
+        ("convicted", (503, {}), r"jobs, at most 10 credit.*convicted\.$"),
+        ("convicted", (200, voided_record), r"jobs, 0 credit.*convicted\.$"),
+    ]:
+        await script_responses(page, "**/v1/requests/id", lookup)
+        await script_responses(page, "**/v1/members", (200, {"data": [member | {"state": state}]}))
+        await enter_key(page, cluster.description.api_key)  # It refreshes the members at once.
+        await expect(page.locator(".assistant")).to_contain_text(re.compile(expected))
+
+
+async def test_chat_errors_name_the_model(cluster, pages):
+    page, manifest_field = pages[0], f"manifest_id={'ab' * 32}"
+    no_route = {"error": {"message": f"no reachable member has block_index=1 of {manifest_field}"}}
+    revoked = {"error": {"message": f"signer_id={'cd' * 32} is revoked", "code": "revoked"}}
+    await enter_key(page, cluster.description.api_key)
+    await page.select_option("#chat-model", "standin-1")
+    for response, expected in [
+        ((503, no_route), "no reachable member has block_index=1 of standin-1"),
+        ((200, f"data: {json.dumps(revoked)}\n\n"), "standin-1 was revoked."),
+    ]:
+        await script_responses(page, "**/v1/chat/completions", response)
+        await send_message(page, "Hello")
+        await expect(page.locator("#transcript .bad").last).to_have_text(expected)
+
+
+async def test_header_shows_only_the_gateway_id(pages):
+    await expect(pages[0].locator("#connection")).to_have_text(re.compile(r"^Gateway [0-9a-f]{12}$"))
+
+
 async def test_errors_appear_beside_their_controls_in_plain_words(cluster, pages):
     async with open_registry(cluster.cluster_path) as registry:
         reason = f"block 1 of {MARKUP}: position 0 has score=inf, above tolerance=0.0001"
@@ -362,7 +475,8 @@ async def test_errors_appear_beside_their_controls_in_plain_words(cluster, pages
         await expect_error(page, "#key-error", "Remove any quotes")
         await expect(page.locator("#health .good")).to_be_visible()
         await enter_key(page, cluster.description.admin_key)
-        await expect(page.locator("#key-error")).to_be_hidden()
+        for selector in ("#key-error", "#chat-error", "#evidence-error"):
+            await expect(page.locator(selector)).to_be_hidden()
         async with page.expect_download() as download:
             await evidence_button.click()
         assert (await (await download.value).path()).read_bytes() == b"evidence bytes"
@@ -424,3 +538,24 @@ async def test_health_names_a_paused_gateway_and_a_paused_coordinator(cluster, p
             await expect(page.locator("#models .good")).to_have_count(0)
     for page in pages:
         await expect(page.locator("#health .good")).to_be_visible()
+
+
+@pytest.mark.parametrize("cluster", ["separate"], indirect=True)  # A conviction changes the shared placement.
+async def test_later_conviction_marks_the_answer_and_lowers_its_cost(cluster, pages):
+    records = []
+    for page in pages:
+        await enter_key(page, cluster.description.api_key)
+        await page.select_option("#chat-model", "standin-1")
+        async with page.expect_response(lambda response: "/v1/requests/" in response.url and response.ok) as lookup:
+            await send_message(page, "Hello")
+        records.append(await (await lookup.value).json())
+        await expect(page.locator("#transcript small")).to_contain_text("credit · balance")
+        await expect(page.locator(".assistant")).not_to_contain_text("may be wrong")
+    convicted_ids = {record["jobs"][0]["member_id"] for record in records}
+    async with open_registry(cluster.cluster_path) as registry:
+        for member_id in convicted_ids:
+            await registry.convict(member_id, "block 0 of standin-1: wrong output", b"evidence bytes")
+    for page, record in zip(pages, records, strict=True):
+        credit = record["fee"] + sum(job["credit"] for job in record["jobs"] if job["member_id"] not in convicted_ids)
+        await expect(page.locator(".assistant .bad")).to_contain_text("has been convicted")
+        await expect(page.locator("#transcript small")).to_contain_text(f"jobs, {credit:,} credit")

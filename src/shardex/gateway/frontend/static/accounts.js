@@ -1,6 +1,6 @@
 // The API key, and the tables that need it: members and balances.
 
-import { addCredits, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, setApiKey, showContent, showError } from "./common.js";
+import { addCredits, createElement, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, setApiKey, showContent, showError } from "./common.js";
 
 const STATE_CLASSES = { active: "good", joining: "muted", offline: "muted", suspended: "warning", convicted: "bad" };
 const PAGE_ROW_COUNT = 25;
@@ -40,9 +40,18 @@ class PagedTable {
 }
 
 const describeBlock = (member) => (member.model === null ? "" : `${member.model} #${member.block_index}`);
+const isDisputed = (member) => member.is_disputed && member.state !== "convicted";
+
+// A narrow screen has no column for voided credit, so the state's cell shows it there.
+function createStateCell(member) {
+  return createElement("span", { className: STATE_CLASSES[member.state] }, member.state,
+    ...(isDisputed(member) ? [createText("note warning", "disputed")] : []),
+    ...(member.voided_credit ? [createText("note narrow-only", `${formatNumber(member.voided_credit)} voided`)] : []));
+}
+
 const membersTable = new PagedTable("members", ["Member", "State", "Block?", "Jobs?", "Pending", "Voided?", "Settled"],
-  (member) => member.id, (member) => `${member.label ?? ""} ${member.state} ${describeBlock(member)}`,
-  (member) => [createText(STATE_CLASSES[member.state], member.state), describeBlock(member), member.job_count, member.pending_credit, member.voided_credit, member.settled_credit]);
+  (member) => member.id, (member) => `${member.label ?? ""} ${member.state} ${isDisputed(member) ? "disputed" : ""} ${describeBlock(member)}`,
+  (member) => [createStateCell(member), describeBlock(member), member.job_count, member.pending_credit, member.voided_credit, member.settled_credit]);
 const balancesTable = new PagedTable("balances", ["Account", "Balance", "Pending", "Spent?"],
   (account) => account.account_id, () => "", (account) => [account.balance, account.pending_credit, addCredits(account.spent_credit, -account.refunded_credit)]);
 
@@ -70,6 +79,7 @@ export async function refreshAccounts() {
     membersTable.setRows(members.sort((left, right) => right.job_count - left.job_count), "No member has joined.");
     balancesTable.setRows(balances.sort((left, right) => Number(right.balance) - Number(left.balance)), "No account has credit.");
     showError("key-error", "");
+    document.dispatchEvent(new CustomEvent("memberschange", { detail: members }));
   } catch (error) {
     if (key !== getApiKey()) return;
     if (error.status === 401) showError("key-error", `This key was refused: ${error.message}.`);
@@ -84,6 +94,7 @@ getElement("key-form").addEventListener("submit", (event) => {
   const isValid = /^[\w-]*$/.test(key);
   setApiKey(isValid ? key : "");
   showError("key-error", isValid ? "" : "A key has only letters, digits, - and _. Remove any quotes or spaces.");
+  for (const id of ["chat-error", "evidence-error"]) showError(id, ""); // They concern the previous key.
   refreshAccounts();
 });
 document.addEventListener("balancechange", refreshAccounts);

@@ -2,6 +2,8 @@
 
 import { addCredits, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
 import { streamEvents } from "./events.js";
+import { showRecord } from "./records.js";
+import { appendToTranscript, scrollToEnd } from "./transcript.js";
 
 const TEMPERATURE = 0.7;
 const COST_ATTEMPT_COUNT = 20;
@@ -13,24 +15,18 @@ let revokedNames = new Set();
 let publishedNames = new Set();
 let activeController = null;
 let lastTurn = null; // What Retry repeats: the question, the history before it, and the elements that an answer would supersede.
-let isScrollScheduled = false;
-
-// Reading `scrollHeight` forces a layout, so it is read once per frame, not once per token.
-function appendToTranscript(parent, child) {
-  if (typeof child === "string" && parent.lastChild instanceof Text) parent.lastChild.appendData(child);
-  else parent.append(child);
-  if (isScrollScheduled) return;
-  isScrollScheduled = true;
-  requestAnimationFrame(() => {
-    isScrollScheduled = false;
-    getElement("transcript").scrollTop = getElement("transcript").scrollHeight;
-  });
-}
 
 function describeModelProblem(name) {
   if (!name) return "No model is published.";
   if (publishedNames.has(name)) return "";
   return `${name} ${revokedNames.has(name) ? "was revoked" : "is no longer published"}. Choose another model.`;
+}
+
+// The API identifies a model by its manifest or signer, but the user chose it by name.
+function describeChatError(error, model) {
+  if (error instanceof TypeError) return "The connection to the gateway was lost.";
+  if (error.status === 410 || error.code === "revoked") return `${model} was revoked.`;
+  return error.message.replace(/manifest_id=[0-9a-f]{64}/g, () => model);
 }
 
 async function fetchSpentCredit(timeoutMs) {
@@ -43,7 +39,7 @@ async function streamReply(body, reply, replyElement, signal) {
   reply.initialSpentCredit = await fetchSpentCredit(INITIAL_BALANCE_TIMEOUT_MS).catch(() => null);
   const setRequestId = (response) => (reply.requestId = response.headers.get("X-Request-Id"));
   for await (const event of streamEvents("v1/chat/completions", body, signal, setRequestId)) {
-    if (event.error) throw new Error(event.error.message);
+    if (event.error) throw Object.assign(new Error(event.error.message), { code: event.error.code });
     const { content: text = "", reasoning_content: reasoning } = event.choices[0]?.delta ?? {};
     if (reasoning) appendToTranscript(replyElement.firstElementChild ?? replyElement.appendChild(createElement("small", {})), reasoning);
     reply.text += text;
@@ -84,20 +80,15 @@ async function describeSpending(reply) {
   return ` · ${formatNumber(credit)} credit spent by this account since the message was sent`;
 }
 
-function describeCost({ jobs, fee = 0, interim, subsidized, mayBeRefunded }) {
-  const credit = subsidized ? 0 : addCredits(fee, ...jobs.filter((job) => job.state !== "voided").map((job) => job.credit));
-  return ` · ${jobs.length} jobs, ${interim ? "at least " : mayBeRefunded ? "at most " : ""}${formatNumber(credit)} credit`;
-}
-
 async function showCost(reply, element) {
   try {
     const record = reply.requestId ? await fetchRecord(reply) : null;
-    if (record) element.append(describeCost(record));
-    else if (reply.isStopped) element.append(await describeSpending(reply));
-    element.append(` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
+    if (record) showRecord(reply.requestId, record, element);
+    else if (reply.isStopped) appendToTranscript(element, await describeSpending(reply));
+    appendToTranscript(element, ` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
     document.dispatchEvent(new Event("balancechange"));
   } catch (error) {
-    if (reply.requestId || reply.isStopped) element.append(` · cost or balance unknown: ${error.message}`);
+    if (reply.requestId || reply.isStopped) appendToTranscript(element, ` · cost or balance unknown: ${error.message}`);
   }
 }
 
@@ -121,6 +112,7 @@ async function runTurn(content, history, previousElements = []) {
   const [reply, controller, turn] = [{ text: "" }, new AbortController(), { content, history, elements: [...previousElements, ...elements] }];
   const footer = createElement("small", {}, `${model}: `);
   getElement("transcript").append(...elements);
+  scrollToEnd();
   lastTurn = turn;
   setController(controller);
   try {
@@ -129,8 +121,7 @@ async function runTurn(content, history, previousElements = []) {
     await streamReply(body, reply, elements[1], controller.signal);
     footer.append(reply.finishReason === "length" ? "cut off at the token limit" : "finished");
   } catch (error) {
-    const message = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
-    footer.append(controller.signal.aborted ? "stopped" : createElement("span", { className: "bad" }, error.status === 410 ? `${model} was revoked.` : message));
+    footer.append(controller.signal.aborted ? "stopped" : createElement("span", { className: "bad" }, describeChatError(error, model)));
   }
   reply.isStopped = controller.signal.aborted;
   if (lastTurn === turn && reply.text) {

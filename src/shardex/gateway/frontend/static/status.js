@@ -105,7 +105,7 @@ async function refreshStatus() {
   const { state, description, problems } = status.health;
   document.body.classList.remove("stale");
   showHealth(state, description, problems.map((problem) => problem.description).filter((text) => !description.toLowerCase().includes(text.toLowerCase())));
-  getElement("connection").textContent = `Gateway ${status.gateway_id.slice(0, 12)} · cell ${status.cell}`;
+  getElement("connection").textContent = `Gateway ${status.gateway_id.slice(0, 12)}`;
   if (status.audits) showSummary(status);
   else showContent("summary", createText("muted", "Members, jobs and credit are unknown while the store is unavailable."));
   showCharts(status);
