@@ -48,7 +48,7 @@ last after about 70 s. The simulated members dialled at most 64 at once, so the 
 **Review.** The first version was signed with the coordinator's own key, and a node accepted any ID in its last list of coordinators. That list is rows of the store. So for 90 s
 after losing its connections, a node accepted leases, and forged revocations, from a coordinator of the previous authority, from one whose row a restore had brought back,
 or from any key that a compromised gateway had written there. The authority now signs. Connections that sent nothing had also bypassed the listener's bounded queue,
-and one host could take every slot.
+and one host could take every slot. With both limits, one more run of the same benchmark, all from one address and on a far busier machine, lost no lease either.
 
 **Limits.** A node must reconnect within 90 s. Until it has, placement does not see it, and takes a member for offline after 12 s.
 
