@@ -12,7 +12,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.member.assignment import AssignmentFollower
 from shardex.member.behavior import Behavior
-from shardex.member.service import Member
+from shardex.member.components import Member
 from shardex.member.status import describe_member
 from shardex.member.worker import Worker
 from shardex.model.reference import open_model

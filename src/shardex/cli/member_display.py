@@ -16,7 +16,7 @@ from shardex.node.messages import GetMemberCredit
 from shardex.tasks import run_together
 
 if TYPE_CHECKING:  # Importing the member would import NumPy before its thread count is set.
-    from shardex.member.service import Member
+    from shardex.member.components import Member
 
 REFRESH_INTERVAL_S = 0.5
 CREDIT_INTERVAL_S = 5.0

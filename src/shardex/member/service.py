@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Coroutine
-from typing import Any, NamedTuple
+from typing import Any
 
 from shardex.member.assignment import EVICTION_INTERVAL_S, FAULT_POLL_INTERVAL_S, AssignmentFollower
 from shardex.member.behavior import Behavior
+from shardex.member.components import Member
 from shardex.member.port_mapping import PortMapper
 from shardex.member.status import keep_status_saved
 from shardex.member.worker import Worker
@@ -20,14 +21,6 @@ logger = logging.getLogger(__name__)
 
 # The remainder of MEMBER_DRAIN_TIMEOUT_S is for the receipts and checks of the jobs that fail over.
 DRAIN_JOB_TIMEOUT_S = 40.0
-
-
-class Member(NamedTuple):
-    node: Node
-    worker: Worker
-    follower: AssignmentFollower
-    is_stopping: asyncio.Event
-    port_mapper: PortMapper
 
 
 MemberObserver = Callable[[Member], Coroutine[Any, Any, object]]

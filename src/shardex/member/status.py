@@ -10,7 +10,7 @@ from shardex.node.config import format_address
 from shardex.node.directory import MemberStatus
 
 if TYPE_CHECKING:  # Importing the member would import NumPy before its thread count is set.
-    from shardex.member.service import Member
+    from shardex.member.components import Member
 
 SAVE_INTERVAL_S = 2.0
 

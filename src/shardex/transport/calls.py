@@ -2,20 +2,21 @@
 
 import asyncio
 import dataclasses
-from typing import TYPE_CHECKING, cast
+from typing import Generic, Protocol, TypeVar, cast
 
 import msgspec
 from msgspec import Raw
 
 from shardex.errors import OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.tasks import start_task, wait_for_event
-from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.dispatcher import Dispatcher, PeerConnection
 from shardex.transport.file_buffer import FileBuffer, SplicingEncoder
 from shardex.transport.flow_control import ProgressClock
 from shardex.transport.messages import (
     Call,
     CancelCall,
     Failure,
+    Message,
     MessageChunk,
     Priority,
     Reply,
@@ -27,9 +28,6 @@ from shardex.transport.messages import (
 from shardex.transport.reassembly import Reassembly
 from shardex.transport.sender import MAX_SMALL_SIZE_BYTES, Sender, Transfer
 from shardex.trust.identity import SERVICE_ROLES
-
-if TYPE_CHECKING:
-    from shardex.transport.connection import Connection
 
 MAX_CONCURRENT_CALL_COUNT = 1024
 RESPONSE_BUDGET_BYTES = 32 << 20
@@ -47,8 +45,21 @@ class _OutgoingCall:
     reassembly: Reassembly | None = None
 
 
+class _CallConnection(PeerConnection, Protocol):
+    peer_id: str
+    is_closed: bool
+    max_message_size_bytes: int
+
+    def send(self, message: Message) -> None: ...
+    def flush(self) -> None: ...
+    def create_closed_error(self) -> UnavailableError: ...
+
+
+_ConnectionT = TypeVar("_ConnectionT", bound=_CallConnection)
+
+
 class Caller:
-    def __init__(self, connection: "Connection", sender: Sender, progress: ProgressClock) -> None:
+    def __init__(self, connection: _CallConnection, sender: Sender, progress: ProgressClock) -> None:
         self._connection = connection
         self._sender = sender
         self._progress = progress
@@ -150,8 +161,8 @@ class _IncomingCall:
     transfer: Transfer | None = None
 
 
-class Responder:
-    def __init__(self, connection: "Connection", sender: Sender, dispatcher: Dispatcher) -> None:
+class Responder(Generic[_ConnectionT]):
+    def __init__(self, connection: _ConnectionT, sender: Sender, dispatcher: Dispatcher[_ConnectionT]) -> None:
         self._connection = connection
         self._sender = sender
         self._dispatcher = dispatcher

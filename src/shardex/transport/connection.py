@@ -51,7 +51,7 @@ _MIN_PAUSE_S = 0.02
 
 
 class Connection(TlsStream):
-    def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
+    def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher["Connection"]) -> None:
         super().__init__(context)
         self.frame_count = 0  # Frames received, and writes.
         self.received_at_s = 0.0  # When the peer's latest bytes arrived.

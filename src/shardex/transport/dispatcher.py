@@ -3,7 +3,7 @@
 import functools
 import operator
 from collections.abc import Awaitable, Callable, Iterable
-from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
+from typing import Annotated, Any, Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -11,9 +11,12 @@ from shardex.errors import ProtocolError, UnauthorizedError, UnavailableError
 from shardex.transport.messages import TRANSPORT_MESSAGE_TYPES, Message, Request
 from shardex.trust.identity import Role
 
-if TYPE_CHECKING:
-    from shardex.transport.connection import Connection
 
+class PeerConnection(Protocol):
+    peer_role: Role
+
+
+ConnectionT = TypeVar("ConnectionT", bound=PeerConnection)
 MessageT = TypeVar("MessageT", bound=Message)
 RequestT = TypeVar("RequestT", bound=Request[Any])
 
@@ -34,16 +37,16 @@ def _create_union(member_types: Iterable[type]) -> Any:
     return functools.reduce(operator.or_, member_types)
 
 
-class Dispatcher:
+class Dispatcher(Generic[ConnectionT]):
     def __init__(self) -> None:
-        self.backlogged_connections: set[Connection] = set()  # Maintained by the connections.
+        self.backlogged_connections: set[ConnectionT] = set()  # Maintained by the connections.
         self._message_routes: dict[type, _Route] = {}
         self._request_routes: dict[str, tuple[type, _Route]] = {}
-        self._connect_callbacks: list[Callable[[Connection], None]] = []
+        self._connect_callbacks: list[Callable[[ConnectionT], None]] = []
         self._build_frame_decoder()
 
     def on_message(
-        self, message_type: type[MessageT], handler: Callable[["Connection", MessageT], bool | None], *roles: Role
+        self, message_type: type[MessageT], handler: Callable[[ConnectionT, MessageT], bool | None], *roles: Role
     ) -> None:
         """Handle `message_type` from `roles`. A ShardexError from `handler` closes the connection.
 
@@ -53,16 +56,16 @@ class Dispatcher:
         self._build_frame_decoder()
 
     def on_request(
-        self, request_type: type[RequestT], handler: Callable[["Connection", RequestT], Awaitable[Any]], *roles: Role
+        self, request_type: type[RequestT], handler: Callable[[ConnectionT, RequestT], Awaitable[Any]], *roles: Role
     ) -> None:
         """Answer `request_type` from `roles`. A ShardexError from `handler` is raised in the caller."""
         self._request_routes[request_type.__name__] = (request_type, _Route(handler, frozenset(roles)))
 
-    def on_connect(self, callback: Callable[["Connection"], None]) -> None:
+    def on_connect(self, callback: Callable[[ConnectionT], None]) -> None:
         """Call `callback` for each new connection, dialled or accepted, before its first message."""
         self._connect_callbacks.append(callback)
 
-    def announce_connection(self, connection: "Connection") -> None:
+    def announce_connection(self, connection: ConnectionT) -> None:
         for callback in self._connect_callbacks:
             callback(connection)
 
@@ -72,13 +75,13 @@ class Dispatcher:
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise ProtocolError(f"malformed frame: {error}") from None
 
-    def dispatch_message(self, connection: "Connection", message: Message) -> bool:
+    def dispatch_message(self, connection: ConnectionT, message: Message) -> bool:
         handler, roles = self._message_routes[type(message)]
         if connection.peer_role not in roles:
             raise UnauthorizedError(f"role={connection.peer_role} may not send {type(message).__name__}")
         return handler(connection, message) is True
 
-    async def dispatch_request(self, connection: "Connection", body: msgspec.Raw) -> object:
+    async def dispatch_request(self, connection: ConnectionT, body: msgspec.Raw) -> object:
         try:
             name = msgspec.msgpack.decode(body, type=_Tag).name
             if name not in self._request_routes:

@@ -25,7 +25,7 @@ MAX_CONNECTIONS_PER_PUBLISHER = 64  # Its concurrent commands share one identity
 _MAX_CONNECTION_COUNTS = {Role.MEMBER: MAX_CONNECTIONS_PER_MEMBER, Role.PUBLISHER: MAX_CONNECTIONS_PER_PUBLISHER}
 
 
-class Endpoint(Dispatcher):
+class Endpoint(Dispatcher[Connection]):
     def __init__(self, credentials: Credentials) -> None:
         super().__init__()
         self.connections: set[Connection] = set()

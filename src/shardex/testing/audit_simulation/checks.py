@@ -12,6 +12,8 @@ from shardex.gateway.scheduler.auditing.relay import compute_fetch_timeout_s
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import SUSPENSION_DURATION_S, compute_witness_period
+from shardex.testing.audit_simulation.gateways import Gateways
+from shardex.testing.audit_simulation.payments import Ledger
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
 from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
 
@@ -23,11 +25,21 @@ _BATCH_POLL_REQUEST_COUNT = 8  # A gateway reconsiders the delay of a batch afte
 
 
 class Check:
-    def __init__(self, world: World, attempt: Attempt, block_index: int, disposition: Disposition) -> None:
+    def __init__(
+        self,
+        world: World,
+        ledger: Ledger,
+        gateways: Gateways,
+        attempt: Attempt,
+        block_index: int,
+        disposition: Disposition,
+    ) -> None:
         self.attempt = attempt
         self.is_resolved = False
         self.is_vouched = disposition == Disposition.SCREEN and world.random.random() < world.scenario.colluding_share
         self._world = world
+        self._ledger = ledger
+        self._gateways = gateways
         self._block_index = block_index
         self._disposition = disposition
         self._is_blocking = True
@@ -54,7 +66,7 @@ class Check:
 
     def _update_claims(self) -> None:
         if any(member.scheduler_index != self.gateway_index for member in self.attempt.members):
-            self._world.gateways.update_claims(self.gateway_index)
+            self._gateways.update_claims(self.gateway_index)
 
     def has_lost_edge(self, block_index: int) -> bool:
         ended_at_s, member = self.attempt.ended_at_s, self.attempt.members[block_index]
@@ -128,7 +140,7 @@ class Check:
 
     def _resolve_job(self, outcome: Outcome) -> None:
         self.is_resolved = True
-        self._world.ledger.close_check(self.attempt, self._block_index, outcome)
+        self._ledger.close_check(self.attempt, self._block_index, outcome)
         self._world.result.counts[f"checks {outcome.name.lower()}"] += 1
         self._windows[self._block_index].passed_check_count += outcome == Outcome.PASSED
         self._release_windows()
@@ -143,7 +155,7 @@ class Check:
 
     def _convict_member(self, member: Member) -> None:
         member.is_convicted = True
-        self._world.ledger.state.convict_members([member.member_id])
+        self._ledger.state.convict_members([member.member_id])
         self._world.report_change(member)
 
     def _get_status(self) -> policy.RouteStatus:
@@ -172,7 +184,7 @@ class Check:
         return policy.EdgeState.UNREACHABLE if is_moving else policy.EdgeState.MISSING
 
     def _is_between_schedulers(self, member: Member) -> bool:
-        return self._world.now_s < member.arrives_at_s or member.scheduler_index in self._world.gateways.down_indices
+        return self._world.now_s < member.arrives_at_s or member.scheduler_index in self._gateways.down_indices
 
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for window in self._windows[max(0, edge_index - 1) : edge_index + 1]:

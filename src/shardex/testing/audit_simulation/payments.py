@@ -76,11 +76,12 @@ class Ledger:
 class Request:
     """Calls `Billing` as `Generation` does, and is the stub of its writer and its auditor."""
 
-    def __init__(self, world: World, gateway_index: int, prompt_count: int, output_count: int) -> None:
+    def __init__(self, world: World, ledger: Ledger, gateway_index: int, prompt_count: int, output_count: int) -> None:
         self.gateway_index = gateway_index
         self.attempts: list[Attempt] = []
         self.has_crashed = False
         self._world = world
+        self._ledger = ledger
         self._is_buffered = world.request_random.random() < BUFFERED_SHARE
         self.policy: RequestPolicy[Attempt] = RequestPolicy(self._is_buffered)
         self._is_resumable = world.request_random.random() < RESUMABLE_SHARE
@@ -89,7 +90,7 @@ class Request:
         self._paid_credits: collections.Counter[str] = collections.Counter()  # By member ID.
         self._charged_credit = 0
         self.charges_screens = False
-        request = GenerationRequest("", _ACCOUNT_ID, world.ledger.manifest, [0] * prompt_count, output_count, _SAMPLING)
+        request = GenerationRequest("", _ACCOUNT_ID, ledger.manifest, [0] * prompt_count, output_count, _SAMPLING)
         self._billing = Billing(request, _UNUSED, cast(Any, self), cast(Any, self))
         self._record_process = self._record_periodically()
         world.resume_process(self._record_process, INTERIM_RECORD_INTERVAL_S)
@@ -102,7 +103,7 @@ class Request:
         self.policy.end_attempt(error, has_tokens, attempt if has_tokens and self._is_resumable else None)
         if has_tokens:
             self._commit_record(is_interim=self.policy.state is not RequestState.SUCCEEDED)
-            attempt.job_revision = self._world.ledger.state.revision
+            attempt.job_revision = self._ledger.state.revision
 
     def finish(self) -> None:
         """Compare the charge and the payments with the tally."""
@@ -130,7 +131,7 @@ class Request:
             violations[name] += bool(required - paid)
             violations["position paid twice or without output"] += bool(paid - earned)
         violations["charge differs from payments"] += self._charged_credit != paid.total()
-        world.ledger.earned_credits.update(paid & earned if self.has_crashed else earned)
+        self._ledger.earned_credits.update(paid & earned if self.has_crashed else earned)
 
     def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool) -> list[Disposition]:
         """The simulator makes a running job's provisional draw only if its gateway crashes."""
@@ -140,7 +141,7 @@ class Request:
         """The simulator has already scheduled them."""
 
     async def commit(self, record: RequestRecord, reservation: None, is_sent: None) -> int:
-        ledger = self._world.ledger
+        ledger = self._ledger
         record.ended_at_s = self._world.now_s
         account = ledger.state.accounts[_ACCOUNT_ID]
         previously_spent_credit = account.spent_credit

@@ -178,7 +178,7 @@ class _Simulation(World):
         abort_at_s = math.inf
         if self.scenario.has_faults and self.request_random.random() < ABORTED_SHARE:
             abort_at_s = self.now_s + self.request_random.uniform(0, output_count * self.scenario.token_interval_s)
-        request = Request(self, gateway_index, prompt_count, output_count)
+        request = Request(self, self.ledger, gateway_index, prompt_count, output_count)
         self._running_requests[request] = self.current_process
         while request.policy.state is RequestState.READY and (members := (yield from self._wait_for_route(request))):
             request.policy.start_attempt()
@@ -281,7 +281,7 @@ class _Simulation(World):
                 disposition = select_check(draw, rates, max(min_rate, DISPUTED_MEMBER_RATE * member.is_suspect))
                 attempt.dispositions.append(disposition)
                 if disposition.opens_check:
-                    check = Check(self, attempt, index, disposition)
+                    check = Check(self, self.ledger, self.gateways, attempt, index, disposition)
                     self.open_checks[check] = None
                     counts["drawn jobs"] += 1
                     counts["drawn positions"] += token_count

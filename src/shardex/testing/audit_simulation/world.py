@@ -7,7 +7,7 @@ import itertools
 import math
 import random
 from collections.abc import Generator
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from shardex.audit.draw import SEED_SIZE_BYTES
 from shardex.audit.lag import LagWindow
@@ -15,11 +15,6 @@ from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT
 from shardex.ledger.records import Disposition
 from shardex.registry.records import WitnessRecord
 from shardex.testing.audit_simulation.scenario import Result, Scenario
-
-if TYPE_CHECKING:
-    from shardex.testing.audit_simulation.checks import Check
-    from shardex.testing.audit_simulation.gateways import Gateways
-    from shardex.testing.audit_simulation.payments import Ledger
 
 Process = Generator[float, None, None]  # Yields a delay, which `World.resume_process` may replace.
 _ticket_numbers = itertools.count()
@@ -86,10 +81,18 @@ class Attempt:
         return self.prompt_count + generated_count - 1 if generated_count else 0
 
 
+class OpenCheck(Protocol):
+    attempt: Attempt
+    gateway_index: int
+    is_resolved: bool
+
+    def stop(self) -> None: ...
+    def restart_at_adopter(self, gateway_index: int, has_saved_edges: bool) -> None: ...
+    def has_lost_edge(self, block_index: int) -> bool: ...
+
+
 class World:
     current_process: Process
-    ledger: "Ledger"
-    gateways: "Gateways"
 
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.scenario = scenario
@@ -122,7 +125,7 @@ class World:
                     window.passed_check_count = SETTLEMENT_JOB_COUNT
         self.running_attempts: dict[Attempt, Process] = {}
         self.waiting_checks: dict[Process, list[Member]] = {}  # Each waits for a change of these members.
-        self.open_checks: dict[Check, None] = {}  # An ordered set.
+        self.open_checks: dict[OpenCheck, None] = {}  # An ordered set.
         self._events: list[tuple[float, int, Process]] = []
         self._event_numbers = itertools.count()
         self._current_numbers: dict[Process, int] = {}  # An event with another number was superseded.
