@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A prototype of the data plane](data-path-prototype.md)
 - [Partitions with one scheduler](partitions.md)
 - [Headroom for a model that surges, and a gateway with part of a core](surge-headroom.md)
+- [Why repaired chains refused requests](member-loss.md)
 - [Restarts, slow answers and sites](restarts-and-sites.md)
 - [Chains with lasting links](lasting-chains.md)
 - [Frames in columns](frames.md)

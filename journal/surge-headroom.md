@@ -74,7 +74,7 @@ of a core to matter, so the slow gateway shares its core with 9 or 19 busy proce
 | p90 of the worst 5 s | 3.9 s | **6.3 s** | 12.9 s | 7.9 s |
 | p90 of the last 5 s | 3.4 s | 0.22 s | 0.16 s, with 29% failed | 0.21 s |
 
-The move first makes things worse for about 10 s, probably because its members wait for the slow gateway's open checks.
+The move first makes things worse for about 10 s, because its members wait for the slow gateway's [claims](member-loss.md#a-slow-gateways-handover).
 
 My first rule was suspended only while most gateways lagged. At full size, with all of them saturated, it gave 321 verdicts and moved partitions into the overload. It now applies to a tenth of the gateways at most,
 and not within 10 s after more were late.

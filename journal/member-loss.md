@@ -1,0 +1,61 @@
+# Why repaired chains refused requests
+
+## Problem
+
+On 756 members at 160 `full` requests/s, 70 members were killed at once. For 20 s a third of the new requests were refused, mostly as `no_route`, and 522 of 1,880 streams that
+failed over were late. Meanwhile every replica used 0.7 to 0.9 cores, twice as much as before.
+
+`python -m benchmarks.slow_machines kill` showed nothing of that, because its members had no checks. With the real windows and one queue for the replicas, it had 88% on time, and the same refusals.
+
+A member's loss ends all jobs of its chain, often 150 to 300, in one instant. One of the first dozen is drawn, and the rest count as ended past that check. So the 64-job window of every
+surviving member was full until most of the burst had been judged. The same loss gave the replicas about 1,000 further checks, over 10 s of their usual work. The standby was ready, but the other five members took no job.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The jobs that run when a check opens add to its 64 | Chosen. The member could not be refused them anyway, and the bound of 400, on which P4 rests, is unchanged. |
+| Exempt only the jobs that a failure ended | Not built. A colluding neighbour can cause a failure, so the worst case is no better. Half of the attempts also end with a neighbour's report, before the scheduler sees the loss. |
+| Count a burst's drawn jobs last | Not built. The order would depend on the draws, which raises P4's lag by the size of the burst. |
+| Raise the 400 | Not built. It spends the margin of P4 that withheld edges need. |
+| Front ends keep sending to a chain that runs on a standby, after its member shows as offline | Not built. In the simulation, with 3 chains at 4.5 requests/s each, it gave 99.79% instead of 99.61%. |
+
+## Measurements
+
+The simulation had five chains of six blocks, with one standby per block. The options were `--partition-count 5 --token-s 0.00005 --stolen-share 0.05 --duration-s 40`. It charges a scheduler nothing for a
+failover, and has no placement. The co-op's target is 2 requests/s per chain; the run above had up to about 6 on its busiest.
+
+| Requests/s per chain | Replicas' utilization without faults | Seeds | On time before | After |
+|---|---|---|---|---|
+| 3 | 50% | 10 to 15 | 98.33% | 100.00% |
+| 4.5 | 50% | 0 to 2 | 87.98% | 99.78% |
+| 4.5 | 50% | 10 to 15 | 85.94% | **97.90%** |
+| 4.5 | 70% | 3 to 6 | | 99.60% |
+| 4.5 | 25% | 10 to 15 | | 99.95% |
+
+Real processes agreed: one gateway, two replicas and two `tiny` chains on three cores and loopback, with 150 running streams of 300 prompt tokens. One holder each of two blocks was killed. The runs alternated.
+
+| Seconds | Before | After |
+|---|---|---|
+| A stream's longest gap: median | 2.4, 3.6, 2.9 | 0.6, 1.7, 1.5 |
+| Maximum | 3.3, 8.5, 4.0 | 1.8, 3.4, 2.6 |
+| The slowest new request's first token, rounded down to 0.5 | 1.0, 2.0, 1.5 | 0, 0.5, 0.5 |
+
+The cost is a larger gain for a pair that withholds its edge. At 100 `short` requests/s, with 40 cheaters per row, it rose from 659 to 720 mean jobs in replica mode, and from 622 to 701 in screen mode.
+With a self-paid stake it rose from 704 to 771, and from 664 to 740. The strategies `withholds` and `skips all after 12 jobs` gained at most one job more. At 4 `full` requests/s, none of 440 cheaters got more than 50 jobs past a check.
+
+## A slow gateway's handover
+
+The guess was that requests wait for moved members although another scheduler has the model. An idle gateway did that, and now refuses after 0.25 s. But it was not the cause in
+`benchmarks.slow_gateway`, whose models have one partition each, and a variant with two partitions showed no stall even before the change.
+
+A trace with 14 competitors showed the cause. The slow gateway's claims stayed exclusive for over 7 s after the move: 4 s until it first rewrote them, and then for its last jobs and checks.
+Only fencing it, so that another gateway adopts its checks, could shorten that.
+
+## Left
+
+- A chain with over 200 streams cannot restart them all, because the ended and the new jobs exceed 400 until the replicas catch up. That is the remaining 2% above. Spare replicas remove it,
+  and so should more chains, or letting streams with a long lead wait for the checks.
+- With no standby at all, and 3 requests/s per chain, two seeds had 96.8% on time. About a fifth of the holders have none.
+- During the burst, gateways logged 77 verdict timeouts, and replicas judged about a fifth more jobs than checks ended.
+- A `tiny` stream still recomputes every block. That made few streams late in the simulation.
