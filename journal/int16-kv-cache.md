@@ -65,8 +65,17 @@ float16 weights passed on `tiny`, where they score 3e-4 to 6e-4. So the floor is
 [Tolerance](../docs/tolerance.md#the-smallest-cheat-that-is-caught) has the table. 12-bit weights convicted in 91 to 100% of jobs, and now mostly pass. The smallest scaling of an update that convicts rose
 from 1.0003 to between 1.001 and 1.01.
 
-**A float16 cache is not convicted,** although that was a target. It scores 0.3 to 0.7 of the tolerance on `tiny`, and honest flips can be aligned to score as much. So the two cannot
-be told apart without risking P4. It saves 6% of the bytes and no arithmetic.
+**A float16 cache is not convicted,** although that was a target. `python -m benchmarks.tolerance.float16_cache MODEL_DIRECTORY` gives these scores over their tolerances,
+on natural jobs and without the floor: the least, the median and the largest.
+
+| Member | `tiny`, 48 jobs | SmolLM2-135M, 12 jobs |
+|---|---|---|
+| A float16 cache | 0.29, 0.47, 0.81 | 0.10, 0.19, 0.46 |
+| Honest, with the worst 16 flips per position | 0.07, 0.19, 0.36 | 0.09, 0.15, 0.27 |
+| Honest, with the worst 64 | 0.24, 0.46, 0.69 | 0.18, 0.28, 0.46 |
+
+Convicting half of those jobs on SmolLM2 needs a fifth of today's tolerance. But [searches against an honest member](framing-searches.md) have reached 0.40 of it with real drift, and 16 forced flips 0.56
+on a searched input. So the two cannot be told apart without breaking P4. The cheat saves no arithmetic, and only the scales' bytes: 5.9% of the cache with heads of 32 channels, and 1.5% with 128.
 
 With experts, 4 of 20 honest jobs flipped a near tie, against 3 of 20 with a float32 cache, so we made int16 their default too. A larger run had 28 of 160, against
 [26 of 320](expert-routing.md) with float32 earlier. So about twice as many of their screens disagree, and of their rebuilt caches are refused. None was convicted.

@@ -356,3 +356,14 @@ def test_conviction_after_a_prompt_recomputes_it_only_a_few_times(tmp_path, monk
     assert count_attention_queries(monkeypatch, case) <= 12 * len(rows)
     monkeypatch.setattr(judge, "_MAX_LINEAR_NORM_ERROR", 1e-6)
     assert count_attention_queries(monkeypatch, case) > len(BIAS_SIGNS) * len(rows)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="conviction-takes-minutes: each of 11 runs recomputes the whole prompt"
+)
+def test_conviction_after_a_prompt_recomputes_it_at_most_six_times(tmp_path, monkeypatch):
+    """On the 30 GiB model, that is about a minute."""
+    write_standin(tmp_path, "small", 0)
+    model, rows = open_model(tmp_path, 4), np.random.default_rng(0).standard_normal((64, 256))
+    case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
+    assert count_attention_queries(monkeypatch, case) <= 6 * len(rows)
