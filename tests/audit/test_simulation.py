@@ -178,7 +178,7 @@ def test_simulation_detects_too_few_draws():
 
 
 def test_window_holds_through_moves_and_takeovers(monkeypatch):
-    results, violations = run_scenario(MOVING_CHEATER, 6)
+    results, violations = run_scenario(MOVING_CHEATER, 12)
     assert not violations
     assert min(count_events(results, "moves"), count_events(results, "takeovers")) >= 10
     assert max(result.max_lag_job_count for result in results) > MAX_LAG_JOB_COUNT / 2
