@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The main job at full size, at 066d9f5](full-size.md)
 - [Partitions on separate machines](partitions-at-scale.md)
+- [The tail on separate machines](tail-at-scale.md)
 - [A prototype of the data plane](data-path-prototype.md)
 - [Partitions with one scheduler](partitions.md)
 - [Headroom for a model that surges, and a gateway with part of a core](surge-headroom.md)
@@ -15,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Chains with lasting links](lasting-chains.md)
 - [Frames in columns](frames.md)
 - [Holds and resuming clients](holds.md)
+- [Closing and continuing the streams of a lost scheduler](closes.md)
 - [One cost model for admission, pacing and failover](cost-model.md)
 - [Token messages instead of HTTP forwarding](token-messages.md)
 - [CPU time outside the kernels](gateway-cpu.md)
