@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from shardex.accounting.service import create_reader
-from shardex.errors import NoRouteError, UnavailableError
+from shardex.errors import NoRouteError, RevokedError, UnavailableError
 from tests.api.harness import MEMBER_ID
 from tests.api.test_billing import (  # noqa: F401
     TOKEN_COUNT,
@@ -107,6 +107,26 @@ async def test_stream_that_no_scheduler_continues_pays_for_what_was_sent(monkeyp
     response = await exchange.read_response()
     assert count_tokens(response) == 3 and b"no scheduler has continued" in response
     await require_payment(exchange, registry, response, 3)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_failed_continuation_states_the_charge_of_every_part(monkeypatch, exchange, registry, is_refused):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.CONTINUATION_TIMEOUT_S", 1)
+    (await exchange.start_stream(n=2, max_tokens=5, stream_options={"include_usage": True})).emit_tokens(1)
+    (await exchange.wait_for_attempt(1)).emit_tokens(5)
+    await wait_until(lambda: len(exchange.link.streams) == 1)
+    attempt = await lose_link(exchange, 2)
+    await wait_until(lambda: not exchange.link._awaited_records)
+    attempt.emit_tokens(1)
+    await wait_until(lambda: any(each.sink.sent_count == 3 for each in exchange.link.streams.values()))
+    exchange.engine.chains.start_attempt = mock.AsyncMock(side_effect=NoRouteError("no member"))
+    attempt.end(UnavailableError("the member has failed") if is_refused else RevokedError("revoked"))
+    response = await exchange.read_response()
+    assert (b"no scheduler has continued" if is_refused else b"revoked") in response
+    choices = json.loads(re.findall(rb"data: ({.*})", response)[-1])["shardex"]["choices"]
+    credits = [sum(job["credit"] for job in choice["jobs"]) for choice in choices]
+    assert credits == [token_count * len(attempt.ticket.member_ids) for token_count in (3, 5)]
+    assert await read_net_credits(exchange, registry) == (sum(credits), sum(credits))
 
 
 async def test_withheld_call_is_computed_again(monkeypatch, exchange, registry):

@@ -1,10 +1,12 @@
 """What the front end knows of one generation."""
 
+import asyncio
 import dataclasses
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.request import Continuation
 from shardex.gateway.streams.messages import HoldKey
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 from shardex.model.selection import SelectedToken, SelectorOptions
@@ -29,4 +31,6 @@ class Choice:
     has_unknown_jobs: bool = False  # It was continued before this front end attached to it.
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
     continuation: Continuation | None = None  # For the next scheduler, once one was lost.
+    # The final records of its streams that sent tokens and then failed.
+    part_records: list[asyncio.Future[RequestRecord | None]] = dataclasses.field(default_factory=list)
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.

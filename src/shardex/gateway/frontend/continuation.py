@@ -19,7 +19,7 @@ from shardex.errors import OutageError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
-from shardex.gateway.frontend.token_stream import StreamInterruptedError
+from shardex.gateway.frontend.token_stream import StreamFencedError, StreamInterruptedError
 from shardex.gateway.request import Continuation
 from shardex.ledger.records import RequestRecord
 
@@ -44,28 +44,37 @@ class ContinuedChoice:
         self._sink = sink
         self._dispatch = dispatch
         self._require_running = require_running
-        self._records: list[asyncio.Future[RequestRecord | None]] = []  # Of the earlier parts.
 
     async def generate(self, interruption: StreamInterruptedError) -> RequestRecord | None:
         """Return one record with the jobs of all parts, or None if one of theirs is not durable."""
+        try:
+            last_records = await self._run_parts(interruption)
+        except ShardexError as error:
+            if not isinstance(error, StreamFencedError):  # Its last part continues at another front end.
+                self._sink.report_failure(self._merge_records([]))
+            raise
+        if self._choice.part_records:
+            await asyncio.wait(self._choice.part_records, timeout=OUTAGE_TIMEOUT_S)
+        return self._merge_records(last_records)
+
+    async def _run_parts(self, interruption: StreamInterruptedError) -> list[RequestRecord]:
+        """Return the last part's record, unless that part was interrupted too."""
         result: Result = interruption
         self._sink.stop_pausing()
         while isinstance(result, StreamInterruptedError):
-            if result.record:
-                self._records.append(result.record)
             if result.is_complete:
-                return await self._merge_records([])
+                return []
             self._prepare_continuation(result)
             result = await self._run_next_part(result)
         if isinstance(result, ShardexError):
             raise result
-        return await self._merge_records([result])
+        return [result]
 
     def _prepare_continuation(self, interruption: StreamInterruptedError) -> None:
         choice, sink = self._choice, self._sink
         if sink.accepted_count > sink.sent_count:
             sink.discard_tokens(sink.sent_count)
-        is_unrecorded = interruption.record and interruption.record.done() and not interruption.record.result()
+        is_unrecorded = any(each.done() and not each.result() for each in choice.part_records[-1:])
         if sink.is_stopped or sink.accepted_count == choice.max_tokens or is_unrecorded:
             raise interruption.cause
         if choice.request_id:
@@ -112,10 +121,8 @@ class ContinuedChoice:
         if not self._choice.continuation:
             self._choice.request_id = request_id
 
-    async def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord | None:
-        if self._records:
-            await asyncio.wait(self._records, timeout=OUTAGE_TIMEOUT_S)
-        earlier_records = [each.result() if each.done() else None for each in self._records]
+    def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord | None:
+        earlier_records = [each.result() if each.done() else None for each in self._choice.part_records]
         records = [*filter(None, earlier_records), *last_records]
         if None in earlier_records or not records:
             return None

@@ -128,9 +128,8 @@ class SchedulerLink:
             return await stream.run(sizes)
         except BaseException as error:
             is_outage = isinstance(error, StreamInterruptedError) and isinstance(error.cause, OutageError)
-            record = self._watch_record(stream, is_outage)
-            if isinstance(error, StreamInterruptedError):
-                error.record = record
+            if record := self._watch_record(stream, is_outage):
+                choice.part_records.append(record)
             raise
         finally:
             sink.on_written = None

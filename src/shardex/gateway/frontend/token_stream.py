@@ -28,7 +28,6 @@ class StreamInterruptedError(UnavailableError):
         self.is_during_takeover = cause.is_during_takeover
         self.is_complete = False  # The output has ended and was sent, and only its record is missing.
         self.member_ids: list[str] = []  # Of all attempts so far.
-        self.record: asyncio.Future[RequestRecord | None] | None = None  # Of the tokens that this stream sent, if any.
 
 
 class StreamFencedError(UnavailableError):
