@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from shardex.accounting import adoption, layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
+from shardex.accounting.appender import LogAppender
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import CARRY_INTERVAL_S, MAX_BATCH_JOB_COUNT
 from shardex.errors import UnavailableError
@@ -125,3 +126,39 @@ async def test_outcome_of_a_provisional_check_does_not_close_the_final_one(coope
         gateway.task.cancel()
         await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
     assert adopter.writer.get_open_check(get_job_check_id(job)).job == job
+
+
+@simulate
+async def test_slow_adoption_neither_delays_commits_nor_fences_a_running_writer(cooperative):
+    dead, *survivors = await start_gateways(cooperative, 6)
+    incarnation_ids = [each.writer._appender.head.incarnation_id for each in survivors]
+    for gateway in survivors:
+        gateway.writer.prepare_adoption = lambda _: asyncio.sleep(3 * ADOPTION_TIMEOUT_S)
+    await dead.commit_request([create_drawn_job()])
+    dead.task.cancel()
+    for _ in range(int(10 * ADOPTION_TIMEOUT_S)):
+        async with asyncio.timeout(1):
+            await asyncio.gather(*(each.commit_request([create_job("member", 1)]) for each in survivors))
+        await asyncio.sleep(1)
+    assert [each.writer._appender.head.incarnation_id for each in survivors] == incarnation_ids
+    assert list_check_ids(*survivors) == list_check_ids(dead)
+
+
+@simulate
+async def test_adoption_is_prepared_again_after_a_fence_of_the_adopter(cooperative):
+    """The fence has made the claims of the first preparation void."""
+    dead, adopter = await start_gateways(cooperative, 2)
+    writer, incarnation_ids = adopter.writer, []
+
+    async def fence_during_first_preparation(_):
+        incarnation_ids.append(writer._appender.head.incarnation_id)
+        if len(incarnation_ids) == 1:
+            await LogAppender(cooperative.store, writer.writer_id).claim_log()
+            await asyncio.sleep(2)
+
+    writer.prepare_adoption = fence_during_first_preparation
+    await dead.commit_request([create_drawn_job()])
+    dead.task.cancel()
+    await asyncio.sleep(3 * ADOPTION_TIMEOUT_S)
+    assert adopter.open_jobs == dead.open_jobs
+    assert incarnation_ids[0] != incarnation_ids[-1] == writer._appender.head.incarnation_id

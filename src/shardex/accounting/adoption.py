@@ -26,6 +26,13 @@ class Suspect(NamedTuple):
     head_revision: int
 
 
+class Adoption(NamedTuple):
+    suspect: Suspect
+    entries: list[tuple[int, OpenCheck]]  # All its open checks, each with the sequence of its batch.
+    oldest_checks: list[OpenCheck]  # Those that fit in one batch.
+    index_builder: LogIndexBuilder
+
+
 def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
     """Return the leading checks that fit in one batch. Each holds its whole route, which packing only shrinks."""
     selected_checks, size_bytes = [], 0
@@ -37,15 +44,21 @@ def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
     return selected_checks
 
 
-async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect, prepare: AdoptionHook) -> list[OpenCheck]:
-    """Fence `suspect`, return its allowances, and move its oldest open checks to `appender`'s log, atomically.
-
-    `prepare` receives them first. Return the checks moved: none if the suspect wrote again or was adopted meanwhile.
-    """
+async def read_adoption(store: Store, suspect: Suspect) -> Adoption:
+    """Replay the log of `suspect`, which takes seconds on a busy gateway."""
     index = LogIndexBuilder()
     entries = list((await replay_open_checks(store, suspect.writer_id, suspect.head, index.add_batch)).entries.values())
+    return Adoption(suspect, entries, limit_checks(check for _, check in entries), index)
+
+
+async def append_adoption(appender: LogAppender, adoption: Adoption) -> list[OpenCheck]:
+    """Fence the suspect, return its allowances, and move its oldest open checks to `appender`'s log, atomically.
+
+    Return the checks moved: none if the suspect wrote again or was adopted meanwhile.
+    """
+    suspect, entries, oldest_checks, index = adoption
     # A replay must not replace the adopter's final check of a job with the provisional one.
-    checks = limit_checks(appender.open_checks.select_latest(check) for _, check in entries)
+    checks = limit_checks(map(appender.open_checks.select_latest, oldest_checks))
     head = replace(suspect.head, is_active=False, fenced_revision=suspect.head.fenced_revision or suspect.head_revision)
     if remaining_entries := entries[len(checks) :]:
         sequence, first_check = remaining_entries[0]
@@ -61,5 +74,4 @@ async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect, pr
     if suspect.head.is_active:
         buckets = index.build_buckets(suspect.writer_id, suspect.head.replay_sequence - 1, suspect.head.sequence)
         updates |= {key: Update(None, bucket) for key, bucket in buckets.items()}
-    await prepare(checks)
     return checks if await appender.append_batch(batch, updates) else []

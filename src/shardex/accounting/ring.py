@@ -64,7 +64,7 @@ class WriterRing:
         self._own_write_at_s = now_s
 
     def is_still_suspect(self, suspect: Suspect) -> bool:
-        """Return False if this writer's own writes have had a gap since `find_suspects` returned `suspect`."""
+        """Return False if the head has changed, or own writes have had a gap, since `suspect` was found."""
         return (suspect.writer_id, suspect.head_revision) in self._changed_at_s
 
     def find_suspects(self, snapshot: Snapshot, now_s: float) -> list[Suspect]:

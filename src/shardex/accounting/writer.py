@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from shardex.accounting import layout
-from shardex.accounting.adoption import AdoptionHook, Suspect, adopt_writer, limit_checks
+from shardex.accounting.adoption import Adoption, AdoptionHook, Suspect, append_adoption, limit_checks, read_adoption
 from shardex.accounting.allowances import Allowances, Reservation, WithdrawalPlan
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
@@ -111,6 +111,8 @@ class LedgerWriter:
         self._ring = WriterRing(self.writer_id)
         self._overview_builder = OverviewBuilder(store)
         self._suspects: list[Suspect] = []
+        self._suspicion = asyncio.Event()
+        self._adopting_incarnation_id = b""  # The incarnation that last called `prepare_adoption`.
         self._wakeup = asyncio.Event()
         self._allowances = self._create_allowances()
         self._queue: collections.deque[_QueuedRequest] = collections.deque()  # Charged to the allowances.
@@ -170,6 +172,7 @@ class LedgerWriter:
         await run_together(
             run_periodically(self._poll_store, POLL_INTERVAL_S, is_aligned=True),
             run_periodically(self._commit_when_due, 0),
+            run_periodically(self._adopt_suspects, 0),
             run_periodically(self._update_overview, OVERVIEW_INTERVAL_S),
             run_periodically(self._refresh_standings, 0),
         )
@@ -375,7 +378,7 @@ class LedgerWriter:
         is_awaited = bool(self._queue) or self._allowances.has_waiters
         if self._is_closed:
             return math.inf
-        if self._suspects or (is_awaited and not self._allowances.reservations):
+        if is_awaited and not self._allowances.reservations:
             return 0.0
         has_open_records = self._unfunded_queue or self._provisional_requests
         if is_awaited or has_open_records or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
@@ -393,12 +396,16 @@ class LedgerWriter:
         while (delay_s := self._compute_commit_delay_s()) > 0:
             self._wakeup.clear()
             await wait_for_event(self._wakeup, min(delay_s, BACKGROUND_COMMIT_INTERVAL_S))
+        await self._append_changes()
+
+    async def _append_changes(self, adoption: Adoption | None = None) -> None:
         async with self._append_lock:
             if self._is_closed:
                 return
             try:
                 await self._commit_batch()
-                await self._adopt_suspects()
+                if adoption:
+                    await self._append_adoption(adoption)
             except AppendFencedError as error:
                 self._end_incarnation(error)
                 if not self._is_closed:
@@ -584,7 +591,7 @@ class LedgerWriter:
         self._allowances.writer_count = self._ring.writer_count
         self._suspects = self._ring.find_suspects(snapshot, get_monotonic_s())
         if self._suspects:
-            self._wakeup.set()
+            self._suspicion.set()
 
     async def _refresh_standings(self) -> None:
         await self._standings.refresh_when_due(self._ring.writer_count)
@@ -594,25 +601,40 @@ class LedgerWriter:
             self._appender.overview = await self._overview_builder.build_overview()
 
     async def _adopt_suspects(self) -> None:
-        suspects, self._suspects = self._suspects, []
-        for suspect in filter(self._ring.is_still_suspect, suspects):
-            entries = self._appender.open_checks.entries
-            provisional_ids = {check_id for check_id, (_, check) in entries.items() if check.job.is_running}
-            self._is_adopting = True
+        """Only the append holds `_append_lock`. A writer that paused its commits would be adopted in turn."""
+        await self._suspicion.wait()
+        self._suspicion.clear()
+        await self._append_changes()  # It shows the ring any gap in this writer's own writes.
+        for suspect in filter(self._may_adopt, self._suspects):
             try:
-                checks = await adopt_writer(self._store, self._appender, suspect, self.prepare_adoption)
+                adoption = await read_adoption(self._store, suspect)
             except VerificationError as error:  # Otherwise one corrupt log would end every gateway in turn.
                 logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
                 continue
+            if not self._may_adopt(suspect):
+                continue
+            self._is_adopting, self._adopting_incarnation_id = True, self._appender.head.incarnation_id
+            try:
+                await self.prepare_adoption(adoption.oldest_checks)
+                await self._append_changes(adoption)
             finally:
                 self._is_adopting = False
-            for check_id in provisional_ids & {
-                get_job_check_id(each.job) for each in checks if not each.job.is_running
-            }:
-                self._resolutions.pop(check_id, None)  # The outcome of the provisional check, which is now replaced.
-                self._retained_ids.discard(check_id)
-            logger.info("adopted %d open checks of writer_id=%s", len(checks), suspect.writer_id)
-            self._report_adopted(checks)
+
+    def _may_adopt(self, suspect: Suspect) -> bool:
+        return not (self._is_closed or self._is_fenced) and self._ring.is_still_suspect(suspect)
+
+    async def _append_adoption(self, adoption: Adoption) -> None:
+        is_prepared = self._adopting_incarnation_id == self._appender.head.incarnation_id  # A fence voids the claims.
+        if not (is_prepared and self._may_adopt(adoption.suspect)):
+            return
+        entries = self._appender.open_checks.entries
+        provisional_ids = {check_id for check_id, (_, check) in entries.items() if check.job.is_running}
+        checks = await append_adoption(self._appender, adoption)
+        for check_id in provisional_ids & {get_job_check_id(each.job) for each in checks if not each.job.is_running}:
+            self._resolutions.pop(check_id, None)  # The outcome of the provisional check, which is now replaced.
+            self._retained_ids.discard(check_id)
+        logger.info("adopted %d open checks of writer_id=%s", len(checks), adoption.suspect.writer_id)
+        self._report_adopted(checks)
 
     def _report_adopted(self, checks: list[OpenCheck]) -> None:
         if checks and not self._is_closed:
