@@ -73,3 +73,32 @@ async def test_every_claimant_has_each_claim_or_an_exclusive_one(seed):
                 assert claims.keys() == (claimant_ids if writer_id in claimant_ids else set())
                 assert all(claim in (Claim(True), rows[key].get_own_claim(member_id)) for key, claim in claims.items())
     assert shared_count
+
+
+@pytest.mark.parametrize("seed", range(3))
+@run_in_virtual_time
+async def test_adopter_claims_every_member_while_other_writers_join_and_leave(seed):
+    """After a gateway's loss, each front end that closes one of its requests claims a few of its members."""
+    generator, store = random.Random(seed), MemoryStore()
+    member_ids = [f"member-{index}" for index in range(40)]
+
+    def create_rows(writer_id):
+        client = StoreClient(store, generator)
+        client.write_delay_s = 0.1
+        return ClaimRows(client, writer_id, lambda *_: None)
+
+    async def join_and_leave(writer_id):
+        rows, member_id = create_rows(writer_id), generator.choice(member_ids)
+        await asyncio.sleep(generator.uniform(0, 3))
+        for claim in (Claim(True), None):
+            await rows.write_claims({member_id: claim})
+            await rows.refresh()
+
+    async def claim_all_members():
+        rows = create_rows("adopter")
+        await asyncio.sleep(0.5)
+        await rows.write_claims(dict.fromkeys(member_ids, Claim(True)))
+        await rows.refresh()
+        assert [rows.get_own_claim(each) for each in member_ids] == [Claim(True)] * len(member_ids)
+
+    await asyncio.gather(claim_all_members(), *(join_and_leave(f"closer-{index}") for index in range(60)))

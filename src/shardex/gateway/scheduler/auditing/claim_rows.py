@@ -6,11 +6,14 @@ invariant: for any two claimants of a member, the same one included, the first's
 - Every write requires the revision of the member's list, so it reaches all claimants. Only joining and leaving change
   the list, so renewals conflict with nothing.
 - A joining writer has not received the earlier claims. It stores each as exclusive, until its claimant next writes.
+- One member's conflict fails its whole transaction, and after a gateway's loss many writers join the same members. So
+  a write's transactions run concurrently, and each retry uses smaller ones, down to one per member.
 
 For example, B joins member M, whose list is {A}. One transaction makes the list {A, B}, puts B's claim in both tables,
 and an exclusive claim of A in B's. A's next renewal replaces that with its count of running jobs.
 """
 
+import asyncio
 import collections
 import functools
 from collections.abc import Callable, Collection, Mapping
@@ -22,6 +25,8 @@ from shardex.store.table import Table, Transaction, mirror_tables
 
 MAX_ATTEMPT_COUNT = 8
 BATCH_OPERATION_COUNT = 256  # A transaction ends with the member that takes it past this.
+RETRY_BATCH_DIVISOR = 8
+MAX_CONCURRENT_TRANSACTION_COUNT = 32
 _UNKNOWN_CLAIM = Claim(is_exclusive=True)
 
 _AddChange = Callable[[Transaction, str, frozenset[str]], frozenset[str]]  # Gets and returns a member's claimants.
@@ -75,8 +80,8 @@ class ClaimRows:
                 self._open_table(writer_id).add_put(transaction, own_key, claim)
             return claimant_ids | {self._writer_id}
 
-        for _ in range(MAX_ATTEMPT_COUNT):
-            if not (member_ids := await self._change_members(claims, add_change, {})):
+        for attempt_index in range(MAX_ATTEMPT_COUNT):
+            if not (member_ids := await self._change_members(claims, add_change, {}, attempt_index)):
                 return
             claims = {member_id: claims[member_id] for member_id in member_ids}
             await self._table.refresh()
@@ -103,31 +108,39 @@ class ClaimRows:
         return claimant_ids - {removed_id}
 
     async def _change_members(
-        self, member_ids: Collection[str], add_change: _AddChange, conditions: Mapping[str, int]
+        self, member_ids: Collection[str], add_change: _AddChange, conditions: Mapping[str, int], attempt_index: int = 0
     ) -> list[str]:
         """Return the members whose transaction failed its conditions."""
         unknown_ids = [each for each in member_ids if each not in self._cached_claimants]
         rows = await self._claimants.get_many(unknown_ids)
         rows |= {each: self._cached_claimants.pop(each) for each in member_ids if each in self._cached_claimants}
         pending_ids, failed_ids = collections.deque(member_ids), list[str]()
-        while pending_ids:
-            transaction, new_rows = Transaction(self._store), {}
-            transaction.conditions.update(conditions)
-            while pending_ids and len(transaction.puts) + len(transaction.deletes) < BATCH_OPERATION_COUNT:
-                member_id = pending_ids.popleft()
-                claimant_ids, row_revision = rows.get(member_id, (frozenset(), 0))
-                self._claimants.add_condition(transaction, member_id, row_revision)
-                if (new_ids := add_change(transaction, member_id, claimant_ids)) != claimant_ids:
-                    self._claimants.add_put(transaction, member_id, new_ids)
-                    row_revision = 0  # It gets that of this transaction.
-                new_rows[member_id] = new_ids, row_revision
-            if (revision := await transaction.commit()) is None:
-                failed_ids += new_rows
-                continue
-            self._written_revision = revision
-            for member_id, (claimant_ids, row_revision) in new_rows.items():
-                if self._writer_id in claimant_ids:
-                    self._cached_claimants[member_id] = claimant_ids, row_revision or revision
+        batch_operation_count = BATCH_OPERATION_COUNT / RETRY_BATCH_DIVISOR**attempt_index
+
+        async def commit_batches() -> None:
+            while pending_ids:
+                transaction, new_rows = Transaction(self._store), {}
+                transaction.conditions.update(conditions)
+                while pending_ids and len(transaction.puts) + len(transaction.deletes) < batch_operation_count:
+                    member_id = pending_ids.popleft()
+                    claimant_ids, row_revision = rows.get(member_id, (frozenset(), 0))
+                    self._claimants.add_condition(transaction, member_id, row_revision)
+                    if (new_ids := add_change(transaction, member_id, claimant_ids)) != claimant_ids:
+                        self._claimants.add_put(transaction, member_id, new_ids)
+                        row_revision = 0  # It gets that of this transaction.
+                    new_rows[member_id] = new_ids, row_revision
+                if (revision := await transaction.commit()) is None:
+                    failed_ids.extend(new_rows)
+                    continue
+                self._written_revision = max(self._written_revision, revision)
+                for member_id, (claimant_ids, row_revision) in new_rows.items():
+                    if self._writer_id in claimant_ids:
+                        self._cached_claimants[member_id] = claimant_ids, row_revision or revision
+
+        worker_count = min(len(pending_ids), MAX_CONCURRENT_TRANSACTION_COUNT)
+        for result in await asyncio.gather(*(commit_batches() for _ in range(worker_count)), return_exceptions=True):
+            if result is not None:  # Raised only now, so that no transaction outlives this call.
+                raise result
         return failed_ids
 
     def _apply_row(self, key: str, claim: Claim | None) -> None:
