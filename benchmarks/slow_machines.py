@@ -39,7 +39,7 @@ from shardex.chain.hop_times import HopTimes
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import JobProgress, OpenLink, Ping
 from shardex.errors import UnavailableError
-from shardex.gateway.frontend.continuation import RETRY_DELAY_S
+from shardex.gateway.frontend.continuation import MAX_RETRY_DELAY_S, RETRY_DELAY_S
 from shardex.gateway.frontend.dispatch import MAX_TRY_COUNT, rank_schedulers
 from shardex.gateway.frontend.weights import SchedulerLoad, compute_weights
 from shardex.gateway.request import Continuation, GenerationRequest
@@ -389,6 +389,7 @@ class World:
             result.deadline_s += DEADLINES.token_interval_s + network_s
             token_ids.append(0)
 
+        delay_s = RETRY_DELAY_S
         while True:
             step_shares = self.admission.planner.step_shares
             chain_counts = {model.manifest.manifest_id: 1 for model in self._partitions[arrival.model_index]}
@@ -408,7 +409,8 @@ class World:
             if not token_ids:
                 result.miss = "refused"
                 return
-            await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
 
     async def _generate(self, model, request, token_ids, release_token):
         """Follow `Generation`."""

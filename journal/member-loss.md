@@ -44,6 +44,21 @@ Real processes agreed: one gateway, two replicas and two `tiny` chains on three 
 The cost is a larger gain for a pair that withholds its edge. At 100 `short` requests/s, with 40 cheaters per row, it rose from 659 to 720 mean jobs in replica mode, and from 622 to 701 in screen mode.
 With a self-paid stake it rose from 704 to 771, and from 664 to 740. The strategies `withholds` and `skips all after 12 jobs` gained at most one job more. At 4 `full` requests/s, none of 440 cheaters got more than 50 jobs past a check.
 
+## Retries of continuations
+
+At full size and the peak rate, before the change above, the same loss made schedulers refuse about 6,000 tries/s, five times the refusals that clients saw. A stream without a chain tried again every 0.5 s, and
+each refusal costs two gateways CPU time. That delay now doubles while the model is full.
+
+A variant of the simulation charged the gateway 1 ms per try and 4 ms per admission, which are guesses. It had no standbys, one or two tries per round, 2.5 requests/s per chain, and seeds 10 to 12. Only its ratios mean anything.
+
+| Longest delay | `limit` refusals per request, at 0.12 and 0.18 ms per token | On time |
+|---|---|---|
+| 0.5 s | 17.6, 18.1 | 24%, 14% |
+| 2 s (chosen) | 0.9, 2.7 | 42%, 34% |
+| 4 s | 0.6, 0.7 | 51%, 46% |
+
+With 4 s, a stream would have only ten tries before it fails after 30 s, which the simulation omits.
+
 ## A slow gateway's handover
 
 The guess was that requests wait for moved members although another scheduler has the model. An idle gateway did that, and now refuses after 0.25 s. But it was not the cause in

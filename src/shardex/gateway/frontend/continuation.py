@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OutageError, ShardexError, UnavailableError
+from shardex.errors import OutageError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
@@ -26,6 +26,8 @@ from shardex.ledger.records import RequestRecord
 CONTINUATION_TIMEOUT_S = 30.0  # Since the last token. A takeover takes seconds, and then all its streams recompute.
 OUTAGE_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.5
+# The delay doubles while the model is full, because the retries of a lost chain's streams can saturate its gateways.
+MAX_RETRY_DELAY_S = 2.0
 
 Result = RequestRecord | ShardexError
 Dispatch = Callable[[Callable[[SchedulerLink], Awaitable[Result]]], Awaitable[Result]]
@@ -89,7 +91,9 @@ class ContinuedChoice:
     async def _run_next_part(self, error: UnavailableError) -> Result:
         deadline_s = get_monotonic_s() + CONTINUATION_TIMEOUT_S
         outage_deadline_s = get_monotonic_s() + OUTAGE_TIMEOUT_S
+        backoff_s = RETRY_DELAY_S
         while True:
+            delay_s = RETRY_DELAY_S
             try:
                 self._require_running()
             except OutageError:
@@ -103,7 +107,9 @@ class ContinuedChoice:
                     return await self._dispatch(self._try_scheduler)
                 except UnavailableError as refusal:
                     error = refusal
-            await asyncio.sleep(RETRY_DELAY_S * random.uniform(0.5, 1.5))
+                if isinstance(error, OverloadedError):
+                    delay_s, backoff_s = backoff_s, min(2 * backoff_s, MAX_RETRY_DELAY_S)
+            await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
         raise UnavailableError(f"no scheduler has continued the stream within {CONTINUATION_TIMEOUT_S:g} s: {error}")
 
     async def _try_scheduler(self, link: SchedulerLink) -> Result:
