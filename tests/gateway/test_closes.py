@@ -94,6 +94,21 @@ async def test_drawn_member_gets_no_job_from_another_scheduler_until_its_verdict
 
 
 @simulate
+async def test_concurrent_closes_share_the_writes_of_their_claims(harness, gateway):
+    successor, frontend = await harness.start_gateway("successor"), await harness.start_gateway("frontend")
+    requests = [await gateway.open_request() for _ in range(40)]
+    await harness.register_gateways()
+    harness.verdict_delay_s = 100
+    gateway.kill()
+    await asyncio.sleep(10)
+    frontend.store.write_delay_s = 0.5
+    async with asyncio.timeout(10):  # One write per close would take 20 s.
+        await asyncio.gather(*(each.close_stream(frontend, 30, 25, "b") for each in requests))
+    assert successor.list_paused_ids() == ["b"]
+    assert (await harness.cooperative.reader.get_balance("requester")).spent_credit == len(requests) * 4 * 25
+
+
+@simulate
 async def test_last_member_that_withholds_its_edge_earns_only_its_last_record(harness, gateway):
     frontend, request = await start_stream(harness, gateway)
     harness.withhold_edge(LAST_EDGE_INDEX)

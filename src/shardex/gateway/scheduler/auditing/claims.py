@@ -61,6 +61,7 @@ class Claims:
         self._is_mirror_stale = True
         self._renewal_due_s = 0.0
         self._write_lock = asyncio.Lock()
+        self._pending_claims: dict[object, set[str]] = {}  # The member IDs of each waiting call of `claim_members`.
         self._ownership.add_listener(lambda member_id, _: self._apply_ownership(member_id))
         for member_id in self._ownership.list_owned_ids(gateway_id):
             self._apply_ownership(member_id)
@@ -86,13 +87,30 @@ class Claims:
         return not self._is_mirror_stale and claim is not None and claim.is_exclusive
 
     async def claim_members(self, member_ids: Iterable[str]) -> None:
-        """Durably claim the members of checks that the writer is about to adopt, or to open with a close."""
-        if member_ids := sorted(set(member_ids)):
+        """Durably claim the members of checks that the writer is about to adopt, or to open with a close.
+
+        Concurrent calls share one write, because a lost machine leaves each front end dozens of closes.
+        """
+        if not (own_ids := set(member_ids)):
+            return
+        call_id = object()
+        self._pending_claims[call_id] = own_ids
+        try:
             async with self._write_lock:
-                await self._rows.refresh()
-                claims = {each: self._rows.get_own_claim(each) or _OWNER_CLAIM for each in member_ids}
-                await self._rows.write_claims({key: claim._replace(is_exclusive=True) for key, claim in claims.items()})
-                await self._rows.include_own_writes()
+                if call_id in self._pending_claims:
+                    await self._write_pending_claims()
+        finally:
+            self._pending_claims.pop(call_id, None)
+
+    async def _write_pending_claims(self) -> None:
+        await self._rows.refresh()
+        pending_claims = dict(self._pending_claims)
+        member_ids = sorted(set[str]().union(*pending_claims.values()))
+        claims = {each: self._rows.get_own_claim(each) or _OWNER_CLAIM for each in member_ids}
+        await self._rows.write_claims({key: claim._replace(is_exclusive=True) for key, claim in claims.items()})
+        await self._rows.include_own_writes()
+        for call_id in pending_claims:
+            self._pending_claims.pop(call_id, None)
 
     def _create_own_claims(self) -> dict[str, Claim]:
         members = [each for each in {*self._departed_members, *self._list_checked_members()} if not self.is_owned(each)]
