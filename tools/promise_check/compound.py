@@ -44,6 +44,7 @@ CLIENT_FAULT_SHARE = 0.3
 REQUEST_TIMEOUT_S = 240
 RECOVERY_TIMEOUT_S = 90
 HOLD_DURATION_S = 30
+LEASE_RENEWAL_DELAY_S = 2  # From the store's return.
 MIN_COMPLETE_COUNT = 500
 MIN_RESUMED_COUNT = 30
 MIN_CLIENT_FAULT_COUNT = 5  # Of each kind.
@@ -245,15 +246,22 @@ class _Scenario:
         await asyncio.sleep(step.duration_s)
         await asyncio.gather(*(restore_node(coop, node, step.signal_number, REQUEST_TIMEOUT_S) for node in nodes))
 
-        async def is_ready() -> bool:
+        if step.target == "quorum":  # A gateway with a lease is ready without the store, but cannot read its epochs.
+            other_index = min(set(range(GATEWAY_COUNT)) - {scheduler_index, frontend_index})
+            await self._wait_for_route("/v1/audits/epochs", other_index)
+            self.outages.append(Outage(None, False, started_at_s, time.monotonic() + LEASE_RENEWAL_DELAY_S))
+        elif index is not None:
+            await self._wait_for_route("/readyz", index)
+            self.outages.append(Outage(index, step.signal_number == KILL, started_at_s, time.monotonic()))
+
+    async def _wait_for_route(self, path: str, gateway_index: int) -> None:
+        async def is_answered() -> bool:
             with contextlib.suppress(aiohttp.ClientError):
-                async with self.client.send_request("GET", "/readyz", index or 0) as response:
+                async with self.client.send_request("GET", path, gateway_index) as response:
                     return response.status == 200
             return False
 
-        if step.target != "coordinator":
-            await wait_until(is_ready, RECOVERY_TIMEOUT_S)
-            self.outages.append(Outage(index, step.signal_number == KILL, started_at_s, time.monotonic()))
+        await wait_until(is_answered, RECOVERY_TIMEOUT_S)
 
     async def check_history(self, directory: Path) -> None:
         report, client, cheater_ids = self.report, self.client, self.cheater_ids
