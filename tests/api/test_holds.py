@@ -189,6 +189,19 @@ async def test_only_the_same_request_of_the_same_account_attaches(gateways, sess
         assert (await response.read()).endswith(b"[DONE]\n\n") and len(scheduler.engine.requests) == 1
 
 
+async def test_stream_is_not_resumed_from_another_generation_with_its_key(gateways, session):
+    (scheduler, first, second), joiner = gateways, EventJoiner()
+    scheduler.engine.scripts = [[501, 502], [601, BLOCK, 602]]
+    async with post_request(session, first, "/v1/completions", COMPLETION, joiner) as response:
+        content = await response.read()
+    client, _ = cut_response(content, content.index(b"id: 0:") + 30, joiner.hold_key)
+    scheduler.api._scheduler._holds.release_all_holds()
+    async with post_request(session, first, "/v1/completions", COMPLETION, joiner):  # As a woken front end would.
+        asyncio.get_running_loop().call_later(1, scheduler.engine.unblocked.set)
+        async with post_request(session, second, "/v1/completions", COMPLETION, client) as response:
+            assert (response.status, (await response.json())["error"]["code"]) == (404, "hold_not_found")
+
+
 async def test_only_its_account_releases_a_hold(gateways, session):
     scheduler, first, _ = gateways
     scheduler.engine.scripts = [[501, BLOCK]]

@@ -14,6 +14,7 @@ from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER, NO_EVENT_ID, ChoiceCursor, ResponseCursor
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.request import Continuation
 from shardex.gateway.scheduler.serving import holds
 from shardex.gateway.scheduler.serving.hold import Hold
 from shardex.gateway.scheduler.serving.server import StreamServer
@@ -291,6 +292,22 @@ async def test_record_waits_for_a_fenced_front_end_only_if_that_may_have_written
         assert sink.is_sent.done() == is_delivered
         server.handle_message(first, messages.CloseStream(0, 4, False))
         assert sink.is_sent.done() and sink.sent_count == (5 if is_delivered else 4)
+
+
+@pytest.mark.parametrize(("paid_count", "is_replaced"), [(0, False), (2, False), (3, True)])
+@run_in_virtual_time
+async def test_stream_that_lacks_sent_tokens_does_not_replace_their_hold(paid_count, is_replaced):
+    with start_scheduler() as (server, open_stream, _):
+        key = await open_stream(is_detached=False)
+        (first,), sink = server._frontends, server._engine.generate.call_args.args[1]
+        for token_id in range(5):
+            sink.add_token(token_id)
+        server.handle_message(first, messages.CloseStream(0, 3, False, True))
+        continuation = Continuation("request", list(range(paid_count)), paid_count, 0, []) if paid_count else None
+        fields = "alice", "model", [5], 9, Sampling(), False, False, False, [], None, [], continuation
+        server.handle_message(mock.Mock(peer_id="woken", is_closed=False), messages.OpenStream(7, *fields, hold=key))
+        (hold,) = server._holds.find_holds(key.hold_id, key.request_digest).values()
+        assert (hold.sink is not sink) == is_replaced
 
 
 @run_in_virtual_time

@@ -22,8 +22,8 @@ def count_paid_tokens(exchange: Exchange, record: Json) -> list[int]:
     return [credit and credit - len(exchange.body["prompt"]) + 1 for credit in credits.values()] or [0]
 
 
-def count_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> int:
-    """Return how many received tokens may be unpaid: `gateway-crash-mid-stream` in the README's known issues."""
+def find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> set[int]:
+    """Return the indices of the tokens that may be unpaid: `gateway-crash-mid-stream` in the README's known issues."""
     schedulers = {attempts.get_scheduler_index(each) for each in attempts.list_attempts(exchange)}
     excused_indices: set[int] = set()
     for connection in exchange.connections:
@@ -42,15 +42,17 @@ def count_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequen
                 start_s = crash.started_at_s - ACKNOWLEDGEMENT_DELAY_S
             end_s = crash.started_at_s + ACKNOWLEDGEMENT_DELAY_S
             excused_indices.update(i for i, time_s in enumerate(exchange.token_times_s) if start_s <= time_s <= end_s)
-    return len(excused_indices)
+    return excused_indices
 
 
 def check_stream_charges(report: Report, streams: Sequence[Exchange], records: dict[str, Json]) -> None:
     free, unsent, unpaid_count = [], [], 0
     for stream in streams:
         counts, received_count = count_paid_tokens(stream, records.get(stream.request_id, {})), len(stream.token_ids)
-        unpaid_count += max(0, received_count - min(counts))
-        if min(counts) < received_count - stream.excused_token_count:
+        unpaid_count += max(0, received_count - max(0, min(counts)))
+        # An excused first token excuses the prompt, also if a continuation has paid for later tokens.
+        prompt_count = (len(stream.body["prompt"]) - 1) * stream.is_prompt_excused
+        if min(counts) < received_count - stream.excused_token_count - prompt_count:
             free.append((stream.request_id, received_count, counts))
         if max(counts) > received_count + MAX_UNREAD_TOKEN_COUNT:
             unsent.append((stream.request_id, received_count, counts))

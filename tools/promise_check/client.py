@@ -50,6 +50,7 @@ class Exchange:
     may_omit_jobs: bool = False  # `jobs` may be null, as it is after the loss of a scheduler and then a front end.
     may_exhaust_credit: bool = False  # The answer may end at the end of a reservation.
     excused_token_count: int = 0  # So many tokens may be unpaid, because their front end crashed.
+    is_prompt_excused: bool = False  # They include the first one.
 
     @property
     def is_complete(self) -> bool:

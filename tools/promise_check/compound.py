@@ -20,7 +20,7 @@ import aiohttp
 from blake3 import blake3
 
 from promise_check.attempts import Attempts, Epoch, Outage
-from promise_check.charges import check_overdrafts, check_stream_charges, count_excused_tokens
+from promise_check.charges import check_overdrafts, check_stream_charges, find_excused_tokens
 from promise_check.client import Client, Exchange, create_body
 from promise_check.control import create_account, has_recovered, map_schedulers, restore_node
 from promise_check.coop import Coop, Json, send_signal, wait_until
@@ -275,7 +275,8 @@ class _Scenario:
         (directory / "records.json").write_text(json.dumps(records))
         streams = [each for each in exchanges if each.body["stream"]]
         for stream in streams:
-            stream.excused_token_count = count_excused_tokens(stream, attempts, self.outages)
+            indices = find_excused_tokens(stream, attempts, self.outages)
+            stream.excused_token_count, stream.is_prompt_excused = len(indices), 0 in indices
             stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
         await check_history(report, client, cheater_ids, gateway_outages=periods, records=records)

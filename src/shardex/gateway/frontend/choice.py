@@ -28,6 +28,7 @@ class Choice:
     arrived_at_s: float = dataclasses.field(default_factory=get_monotonic_s)  # Its deadlines count from then.
     hold: HoldKey | None = None  # Set if the client may resume.
     is_attaching: bool = False  # A scheduler holds the stream, and has not yet sent its sampling and its tokens.
+    resumed_request_id: str = ""  # If set, the client has tokens of that request, and no other may be attached to.
     has_unknown_jobs: bool = False  # It was continued before this front end attached to it.
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
     continuation: Continuation | None = None  # For the next scheduler, once one was lost.

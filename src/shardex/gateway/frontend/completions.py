@@ -342,6 +342,8 @@ class CompletionRoutes:
         sink = ChoiceSink(create_output, token_stream, is_ready, handle_first_token, handle_end)
         if response.cursor and token_stream:
             sink.cursor = ChoiceCursor(response.cursor, index)
+            if response.cursor.has_events and not batch:  # The event IDs name only one request of a batch.
+                choice.resumed_request_id = response.cursor.request_id
         link = prepared.held.links.get(index, response.link) if prepared.held else response.link
         if link is not response.link:
             sink.stop_pausing()  # As for any continuation.

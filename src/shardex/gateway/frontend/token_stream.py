@@ -7,6 +7,7 @@ from typing import Any, Protocol
 from shardex.clock import get_monotonic_s
 from shardex.errors import ConvictedOutputError, NoRouteError, OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.errors import HoldNotFoundError
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.request import STALLED_COMMIT_DURATION_S, OversizedRequestError
 from shardex.gateway.streams import messages
@@ -228,6 +229,11 @@ class TokenStream:
 
     def _replay_stream(self, attached: messages.StreamAttached) -> None:
         choice = self._choice
+        request_ids = [each.request_id for each in attached.messages if isinstance(each, messages.StreamStarted)]
+        if attached.continuation:
+            request_ids = [attached.continuation.first_request_id]
+        if choice.resumed_request_id and choice.resumed_request_id not in request_ids:
+            raise HoldNotFoundError(f"the hold has another generation than request_id={choice.resumed_request_id}")
         choice.is_attaching, choice.sampling, choice.continuation = False, attached.sampling, attached.continuation
         self._is_attached, self._inherited_count = True, attached.sent_count
         tickets = (each.ticket for each in attached.messages if isinstance(each, messages.AttemptStarted))

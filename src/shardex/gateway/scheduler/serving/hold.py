@@ -85,6 +85,10 @@ class Hold:
     def is_attachable(self) -> bool:
         return self.machine.accepts_event(Event.ATTACH) and self._attachment_count < MAX_ATTACHMENT_COUNT
 
+    @property
+    def sent_count(self) -> int:
+        return self.sink.sent_count if self.sink else self._logged_count
+
     def add_token(self, stream_id: int, token_id: int, edge_digests: bytes, spare_s: float) -> None:
         self._token_ids.append(token_id)
         self._edge_digests = edge_digests

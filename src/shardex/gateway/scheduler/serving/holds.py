@@ -33,6 +33,15 @@ class Holds:
     def count_held_streams(self) -> int:
         return sum(len(holds) for (state, _), holds in self._holds_by_manifest.items() if state is HoldState.HELD)
 
+    def is_superseded(self, opening: messages.OpenStream) -> bool:
+        """Return whether the client has more tokens from another stream, whose hold `opening` must not replace.
+
+        A paused front end that wakes may open a stream that its client has long since sent to another one.
+        """
+        assert opening.hold
+        hold = self.find_holds(opening.hold.hold_id, opening.hold.request_digest).get(opening.hold.choice_index)
+        return hold is not None and hold.sent_count > (opening.continuation.paid_count if opening.continuation else 0)
+
     def create_hold(
         self,
         opening: messages.OpenStream,

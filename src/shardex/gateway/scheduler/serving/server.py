@@ -170,7 +170,7 @@ class StreamServer(SchedulerStatus):
         create_sink = functools.partial(MessageSink, opening, self.create_request_id(), self._process_id)
         self.open_count += 1
         on_result: Callable[[], None]
-        if opening.hold:
+        if opening.hold and not self._holds.is_superseded(opening):
             hold = self._holds.create_hold(opening, frontend, create_sink, self._count_ended_stream)
             assert hold.sink
             sink, frontend.sinks[opening.stream_id], on_result = hold.sink, hold.latest, hold.close_sink_if_due
