@@ -8,6 +8,7 @@ import pytest
 from shardex.errors import UnavailableError
 from shardex.node import link
 from shardex.node.directory import SavedTrust
+from shardex.registry.registry import Registry
 from shardex.transport.messages import NodeAddress
 from shardex.transport.tls import Credentials
 from shardex.trust.identity import Identity
@@ -103,6 +104,16 @@ async def request_lease_after_expiry(member):
     member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S
     await member.link._try_signed_lease()
     return member.trust.has_lease
+
+
+async def test_member_whose_grants_listed_no_coordinator_asks_a_seed(start_restart, monkeypatch):
+    """A coordinator grants leases before a slow store has its row."""
+    monkeypatch.setattr(Registry, "register_service", mock.AsyncMock())
+    (member,) = (await start_restart(1)).members
+    assert not member.link._coordinators
+    get_time_s = member.trust.get_time_s
+    member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S
+    await wait_until(lambda: member.trust.has_lease)
 
 
 async def test_coordinator_of_the_previous_authority_grants_no_lease(start_restart):

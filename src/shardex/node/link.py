@@ -189,7 +189,8 @@ class CoordinatorLink:
 
     async def _try_signed_lease(self) -> None:
         trust, is_recent = self._trust, get_monotonic_s() < self._renewed_at_s + MAX_UNCONNECTED_S
-        addresses = [each for each in self._coordinators if not trust.is_service_revoked(each.node_id)]
+        known_addresses = self._coordinators or self._seeds  # A coordinator grants leases before it has registered.
+        addresses = [each for each in known_addresses if not trust.is_service_revoked(each.node_id)]
         if not (addresses and is_recent and trust.lease_remaining_s < SIGNED_LEASE_MARGIN_S):
             return
         # A silent coordinator takes CALL_TIMEOUT_S, so the next attempt must go to another.
