@@ -60,7 +60,7 @@ class ResumingRequest:
             connection.ended_at_s = time.monotonic()
             if connection in exchange.connections:
                 deadline_s = time.monotonic() + RESUME_TIMEOUT_S
-            refusal_count += exchange.has_error_response and not self._may_be_held
+            refusal_count += exchange.has_error_response and exchange.status != 421 and not self._may_be_held
             index = self._select_other_gateway(index)
             await asyncio.sleep(0 if self._is_finished else 0.2)
         exchange.ended_at_s = time.monotonic()
