@@ -284,3 +284,62 @@ The ledger's test against a build that repeats a write now accepts either of two
 
 A streamed tool call is no longer computed again after a conviction once its name is sent. That breaks no promise: the client gets an error instead of the closing brace, pays only for
 sent tokens, and is refunded the convicted member's share. It does turn a retry that nobody saw into a failure, which the changelog now says.
+
+## Pools, holds and compound faults
+
+A model that wrote none of the changes since 88ebf64b checked them. The runs had 3 or 5 cores of a machine with a load average of 30 to 180.
+
+| Promise | From | Checked by `compound-faults` |
+|---|---|---|
+| No pool or allowance overdraws an account; only a stream that crosses an outage may borrow | `credit.md` | Two accounts are spent at all 8 gateways at once, and two more run out during each fault |
+| A resumed response has exactly the remaining tokens, and pays for each once | `api.md` | A second client, written from that page; transformers; the ledger's jobs against the response's |
+| A received token is paid, but for 0.5 s if its front end crashes, or 25 s with its scheduler | `credit.md` | Each token's arrival time against the outages |
+| A hold's unsent tokens are free | `protocol.md` | Clients that abandon a hold, or attach twice |
+| A paid position is covered by a draw, also after a close | `audits.md` | Each draw recomputed from the revealed seeds, against the edges that the members supplied |
+| No seed is public while one of its attempts runs | `audits.md` | The members' step times against the first sight of each seed |
+| A stream fails only with its front end, or if it resumes, with its scheduler too; it pauses without the store | `protocol.md` | Each failure against the outages |
+| P3 holds for paused gateways, and without the store | `trust.md` | The last token, the members' last step, and 410 from every gateway |
+
+It has 36 members, 3 models, 7 accounts and 12 faults, and 3 requests/s of up to 600 tokens. It does not cover sites, `shardex proxy` itself, tools, several choices, network partitions, spare replicas, or a lease renewed without a handshake.
+
+| Commit | Seed | Answers, all right | Unpaid of received tokens | Checks passed | Failures |
+|---|---|---|---|---|---|
+| About 554a0763 | 5000 | 4,104 | 754 of 112,903 | 50 of 56 | A [lost cancellation](bugs/lost-cancellation-continues-stream.md). The other five were the scenario's: it restarted a gateway that still drained, and revoked before its faults. |
+| Before b816b36b | 5001 | 1,184 | 1,332 of 60,564 | 52 of 57 | A [replaced hold](bugs/stale-opening-replaces-hold.md), and a continuation without a client. Two checks were wrong, and two had too little load. |
+| 019dbfeb | 5001 | All | 729 of 69,949 | 52 of 57 | The replaced hold again, which cost 702 credit. Two stock requests failed while a second co-op started on the same cores: admission refused one continuation for 30 s, and one request found no holder. |
+
+The unpaid tokens are `gateway-crash-mid-stream`. They include the first suspect of [holds](holds.md): a resuming request that waits for a takeover can get its own front end as its scheduler, and the next crash took both halves and 56 tokens.
+The second suspect is [two-front-ends-close](bugs/two-front-ends-close.md). A continuation also needs a new reservation, so two streams of a nearly empty account ended with `insufficient_credit` after their scheduler's loss.
+
+`takeovers` passed 39 of 39 checks, and `lost-gateway` 17 of 17, with `--seed 5000`.
+
+**Broken builds.** Two builds had these defects, and each failed its own check: seeds that are public at once (1,195 attempts), closes without a draw (6 jobs), a reservation without credit (147 overdrawn), a hold that charges for all its tokens,
+one that charges for half, holds that are not found, and an ignored revocation (a step after 63.5 s). A first form of the last defect did not work, because placement took the model's members away.
+
+**Errors in the new checks.** A store outage ended when a gateway was ready, which it is for 20 s without the store. An excused first token did not excuse its prompt. The client counted 421 as a refusal.
+A client that disconnects within a woken gateway's backlog pays for all that was written, as `credit.md` says, so that case has only the bound of `max_tokens`.
+
+### Loosened checks
+
+| Check | Now |
+|---|---|
+| `lost-gateway` | It reads the fetches before any further restart, and requires every seed. Only SIGKILL reveals a paused gateway's. |
+| The simulation's `late_job_count` | It starts at the first drawn skip again. |
+| Its edges during a change of scheduler | A new test requires that none of three withholding strategies gets a check excused. With a move every 3 s and a crash every 20 s, a span's check stayed open for 1,400 s in 3 of 8 seeds; its members got no job meanwhile. |
+| Its workload per seed | Not restored: a request no longer has a random gateway. 480 runs with new seeds had no violation. |
+| Loans | An acknowledged record may have one only if its gateway was fenced meanwhile. The overdraft itself is `transfer-after-fence`. |
+| Screen fees under faults | Three quarters must be exact, besides the driver's own ranges. |
+| Unexplained credit | It is limited to the requests that the unexplained jobs can fill. |
+| The watchdog's margin | It is a literal again, and an attempt without slack must fail over within 0.55 s in every mode. |
+| Colluders, and the 400-job bound after a dispute | Unchanged: a dispute readmits its members by design. CI has the conviction of those that continue. |
+| Test workers below eight cores | Not restored. |
+
+Among the tests that changed since 88ebf64b, these are less strict:
+
+- The load generator retries a 503 at up to three gateways, and avoids those that are not ready, also without `--resume`. Such a request can now be on time; `retried_count` counts the retries.
+- The streams of `takeovers` end before the first interim record, which now takes 25 s. `compound-faults` has longer ones.
+- `test_placement.py` accepts a partition with one chain.
+- In `test_watchdog.py`, "uneven waits for busy cores" now spares the member only on loopback.
+- `test_full_members.py` refuses a prompt of 2,000 tokens, and no longer the first length beyond the limit.
+
+138cddc9 adds the running jobs to the window's 64. The bound of 400, and so P4, is unchanged. For three strategies and 40 seeds, every result was the same before and after at 0.3 and 4 `full` requests/s.

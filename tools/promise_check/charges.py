@@ -45,7 +45,9 @@ def find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequenc
     return excused_indices
 
 
-def check_stream_charges(report: Report, streams: Sequence[Exchange], records: dict[str, Json]) -> None:
+def check_stream_charges(
+    report: Report, streams: Sequence[Exchange], records: dict[str, Json], outages: Sequence[Outage]
+) -> None:
     free, unsent, unpaid_count = [], [], 0
     for stream in streams:
         counts, received_count = count_paid_tokens(stream, records.get(stream.request_id, {})), len(stream.token_ids)
@@ -54,7 +56,12 @@ def check_stream_charges(report: Report, streams: Sequence[Exchange], records: d
         prompt_count = (len(stream.body["prompt"]) - 1) * stream.is_prompt_excused
         if min(counts) < received_count - stream.excused_token_count - prompt_count:
             free.append((stream.request_id, received_count, counts))
-        if max(counts) > received_count + MAX_UNREAD_TOKEN_COUNT:
+        # A woken front end writes its whole backlog at once, and a client may disconnect in the middle of that.
+        has_backlog = stream.client_fault == "DISCONNECT" and any(
+            each.gateway_index == stream.gateway_index and each.overlaps(stream.ended_at_s - 1, stream.ended_at_s)
+            for each in outages
+        )
+        if max(counts) > received_count + MAX_UNREAD_TOKEN_COUNT and not has_backlog:
             unsent.append((stream.request_id, received_count, counts))
     total_count = sum(len(stream.token_ids) for stream in streams)
     report.check_violations(

@@ -280,7 +280,7 @@ class _Scenario:
             stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
         await check_history(report, client, cheater_ids, gateway_outages=periods, records=records)
-        check_stream_charges(report, streams, records)
+        check_stream_charges(report, streams, records, self.outages)
         grants = {self.api_keys[account_id]: credit for account_id, credit in self.grants.items()}
         await check_overdrafts(report, client, grants, records, self.outages)
         check_convictions(report, await client.get_members(), cheater_ids)
