@@ -82,6 +82,19 @@ The second cluster then got 2,000/s for 210 s from resuming clients. **72.3% wer
 
 No checked answer was wrong, of 251. No history of credit was recorded at this size.
 
+The logs showed that the lost replicas were not the main cause. An adopter of a lost gateway's log wrote nothing while it replayed that log, and so was adopted in turn: running gateways were
+[fenced about a hundred times](bugs/adoptions-fence-running-gateways.md). [Closes](bugs/closes-delay-ends-of-streams.md) and [claims](bugs/claims-conflict-after-gateway-loss.md) queued behind one another,
+and the [members' loss](member-loss.md) filled the survivors' audit windows. These are fixed, but **the full size was not run again.**
+
+An eighth at `e3891bcf` had 756 members on 96 cores, 21 gateways on 28, 12 replicas on 16 and the store on 6. Its VMs were fast (74 ms for prompts), and 140/s left the members' machines 54% idle, so it
+is an easier case. **98.6% of 28,000 requests were on time**, with resuming clients, and no running gateway was fenced.
+
+| At | Fault | Misses |
+|---|---|---|
+| 35 s | A machine with 3 of the 21 gateways is cut off. | 345, among the arrivals of the first minute. All 583 interrupted streams resumed, 89 of them late. |
+| 90 s | A machine with 3 of the 12 replicas is cut off too. | None. |
+| 160 s | 72 members are killed. | 8 within 10 s of it, and 31 of a new leader later. At `385ab116` and 160/s on slower VMs, such a loss refused a third of the requests for 15 s. |
+
 ## An eighth
 
 | | `8060b070` | `69be3eb2` | `3ccf8909` | `385ab116` |
