@@ -306,12 +306,13 @@ It has 36 members, 3 models, 7 accounts and 12 faults, and 3 requests/s of up to
 |---|---|---|---|---|---|
 | About 554a0763 | 5000 | 4,104 | 754 of 112,903 | 50 of 56 | A [lost cancellation](bugs/lost-cancellation-continues-stream.md). The other five were the scenario's: it restarted a gateway that still drained, and revoked before its faults. |
 | Before b816b36b | 5001 | 1,184 | 1,332 of 60,564 | 52 of 57 | A [replaced hold](bugs/stale-opening-replaces-hold.md), and a continuation without a client. Two checks were wrong, and two had too little load. |
-| 019dbfeb | 5001 | All | 729 of 69,949 | 52 of 57 | The replaced hold again, which cost 702 credit. Two stock requests failed while a second co-op started on the same cores: admission refused one continuation for 30 s, and one request found no holder. |
+| 019dbfeb | 5001 | 1,313 | 729 of 69,949 | 52 of 57 | The replaced hold again, which cost 702 credit. Two stock requests failed while a second co-op started on the same cores: admission refused one continuation for 30 s, and one request found no holder. Two checks were wrong. |
+| 0852fe3d, with both fixes | 5001 | 1,390 | 1,879 of 70,393 | 56 of 57 | A client disconnected within a woken gateway's backlog, and paid for 254 tokens after reading 187. That check was wrong, as described below, and has not run since its correction. |
 
 The unpaid tokens are `gateway-crash-mid-stream`. They include the first suspect of [holds](holds.md): a resuming request that waits for a takeover can get its own front end as its scheduler, and the next crash took both halves and 56 tokens.
 The second suspect is [two-front-ends-close](bugs/two-front-ends-close.md). A continuation also needs a new reservation, so two streams of a nearly empty account ended with `insufficient_credit` after their scheduler's loss.
 
-`takeovers` passed 39 of 39 checks, and `lost-gateway` 17 of 17, with `--seed 5000`.
+The fault that exposed the replaced hold is a race, so the last run does not prove its fix; the two tests do. With `--seed 5000`, `takeovers` passed 39 of 39 checks, `screened-faults` 37 of 37, and `lost-gateway` 17 of 17.
 
 **Broken builds.** Two builds had these defects, and each failed its own check: seeds that are public at once (1,195 attempts), closes without a draw (6 jobs), a reservation without credit (147 overdrawn), a hold that charges for all its tokens,
 one that charges for half, holds that are not found, and an ignored revocation (a step after 63.5 s). A first form of the last defect did not work, because placement took the model's members away.
@@ -328,7 +329,7 @@ A client that disconnects within a woken gateway's backlog pays for all that was
 | Its edges during a change of scheduler | A new test requires that none of three withholding strategies gets a check excused. With a move every 3 s and a crash every 20 s, a span's check stayed open for 1,400 s in 3 of 8 seeds; its members got no job meanwhile. |
 | Its workload per seed | Not restored: a request no longer has a random gateway. 480 runs with new seeds had no violation. |
 | Loans | An acknowledged record may have one only if its gateway was fenced meanwhile. The overdraft itself is `transfer-after-fence`. |
-| Screen fees under faults | Three quarters must be exact, besides the driver's own ranges. |
+| Screen fees under faults | Three quarters must be exact, besides the driver's own ranges; 5,515 of 5,677 were. |
 | Unexplained credit | It is limited to the requests that the unexplained jobs can fill. |
 | The watchdog's margin | It is a literal again, and an attempt without slack must fail over within 0.55 s in every mode. |
 | Colluders, and the 400-job bound after a dispute | Unchanged: a dispute readmits its members by design. CI has the conviction of those that continue. |
