@@ -111,7 +111,10 @@ is an easier case. **98.6% of 28,000 requests were on time**, with resuming clie
 | Sent by the store, MB/s | 11.2 | 5.1 | 3.9 | 3.3 |
 
 The runs took 50 to 100 s. The second added [pools](ledger-pools.md), one chain per gateway and the avoidance of slow members, whose verdicts flapped and split each chain into about nine
-routes. The fourth changes routes rarely, and keeps a prompt's slices worth their hops. It was 99.9% on time until the leader changed. The target of 250/s is missed.
+routes. The fourth changes routes rarely, and keeps a prompt's slices worth their hops. It was 99.9% on time until the leader changed. All four missed 250/s, on VMs whose kernels took 221 to 266 ms.
+
+At `494a0761`, the fourth column's layout got Zen 5 VMs, where the kernels took 167 ms. It served **250/s for 600 s with 99.54% on time**: first token p99 1.15 s, 0.24 s per token, and an oldest check of 10 s.
+Members took 227 ms per request and gateways 47, and the members' machines were 38% idle. The members' memory grew by 8% from the third quarter to the fourth, where a sustained rate allows 5%.
 
 ## Wrong guesses
 
