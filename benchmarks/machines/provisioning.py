@@ -54,6 +54,15 @@ def parse_hosts(text: str) -> list[str]:
     return [host for index in range(max(counts.values())) for host, count in counts.items() if index < count]
 
 
+def assign_sites(host_lists: list[str], site_count: int) -> dict[str, str]:
+    """Return the site of each host. A host that has several roles gets its site from the first."""
+    sites = {}
+    for text in host_lists:
+        for index, host in enumerate(dict.fromkeys(parse_hosts(text))):
+            sites.setdefault(host, f"site-{index % site_count}")
+    return sites
+
+
 def get_cluster_path(plan_directory: Path) -> Path:
     return plan_directory.absolute() / OPERATOR_DIRECTORY_NAME / CLUSTER_FILE_NAME
 
@@ -69,6 +78,7 @@ def provision_machines(
     replicas: HostsOption,
     gateways: HostsOption,
     members: HostsOption,
+    site_count: Annotated[int, typer.Option(help="Divide each role's trusted machines among this many sites.")] = 0,
     replica_cores: int = 1,
     cheater_share: float = 0.01,
     outbound_only_share: float = 0.0,
@@ -87,6 +97,7 @@ def provision_machines(
     store_addresses = [StoreNodeAddress(host, *allocate_ports(host)[:3]) for host in parse_hosts(stores)]
     store_url = create_store_cluster(cluster_path.parent, store_addresses).url
     hosts_by_role = {Role.COORDINATOR: coordinators, Role.REPLICA: replicas, Role.GATEWAY: gateways}
+    sites = assign_sites([stores, *hosts_by_role.values()], site_count) if site_count else {}
     addresses = {
         role: [(host, allocate_ports(host)) for host in parse_hosts(text)]
         for role, text in (hosts_by_role | {Role.MEMBER: members}).items()
@@ -110,6 +121,8 @@ def provision_machines(
             settings = member_settings[index] if role == Role.MEMBER else {"metrics_port": ports[2]}
             settings |= {"advertised_host": host, "listen_host": listen_host}
             settings |= {"listen_port": ports[0], "swarm_port": ports[1]}
+            if sites and role != Role.MEMBER:
+                settings["site"] = sites[host]
             if role == Role.GATEWAY:
                 settings |= {"api_host": listen_host, "api_port": ports[3]}
             elif role == Role.REPLICA:
@@ -121,6 +134,8 @@ def provision_machines(
                 description.api_urls.append(config.get_api_url())
     cluster_path.with_name(API_AUTHORITY_FILE_NAME).write_text(description.api_authority_pem)
     write_cluster_file(cluster_path, description)
+    for site in sorted(set(sites.values())):
+        print(f"{site}:", *(host for host in sites if sites[host] == site))
 
 
 def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget: float = 0.08) -> None:
@@ -141,6 +156,7 @@ def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget
             while not service_ids <= registry.services.rows.keys():  # The replicas determine who gets each block.
                 await asyncio.sleep(POLL_INTERVAL_S)
                 await registry.refresh()
+            print("Services by site:", dict(collections.Counter(each.site for each in registry.services.rows.values())))
 
     async def publish_standin(node: Node, index: int) -> ModelDescription:
         name = get_standin_name(index)

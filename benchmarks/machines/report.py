@@ -11,12 +11,13 @@ import msgspec
 import numpy as np
 import typer
 
-from benchmarks.machines.samples import MachineSample
+from benchmarks.machines.samples import BACKLOG_GAUGES, CHECK_AGE_GAUGE, MachineSample
 from shardex.gateway.scheduler.running.first_token import Phase
-from shardex.testing.load_monitor import Sample, summarize_memory
+from shardex.testing.load_monitor import Sample, list_unsustained_reasons, summarize_memory
 from shardex.testing.load_report import LoadReport
 
-SERIES_INTERVAL_S = 30
+MAX_BACKLOG_GROWTH = 1.5  # Of the last quarter's mean over the second's.
+MIN_BACKLOG_BATCH_COUNT = 2000  # A smaller backlog is a few seconds of commits.
 SLOWEST_MACHINE_COUNT = 4
 STORE_PREFIX_COUNT = 8
 PERCENTILES = (50, 90, 99, 100)
@@ -81,11 +82,6 @@ def list_request_rows(reports: list[LoadReport]) -> Iterator[Row]:
     yield "Offered", f"{add_field('offered_per_s'):,.0f}/s for {reports[0].duration_s:g} s"
     yield "**On time**", f"**{add_field('on_time_per_s'):,.1f}/s, {format_share('on_time_count')}**"
     yield "Refused / late / failed", " / ".join(format_share(f"{name}_count") for name in ("refused", "late", "failed"))
-    shares = []
-    for start_s in range(0, len(reports[0].series), SERIES_INTERVAL_S):
-        seconds = [second for report in reports for second in report.series[start_s : start_s + SERIES_INTERVAL_S]]
-        shares.append(sum(each.on_time_count for each in seconds) / (sum(each.offered_count for each in seconds) or 1))
-    yield f"On time, by {SERIES_INTERVAL_S} s", " ".join(f"{share:.1%}" for share in shares)
     yield "Warm-up streams that missed", f"{add_field('warm_up_miss_count'):,} of {add_field('warm_up_count'):,}"
     yield "Tokens received / expected", f"{add_field('token_share') / len(reports):.0%}"
     yield "Wrong answers of honest chains", f"{add_field('wrong_honest_chain_count')} of {add_field('checked_count')}"
@@ -101,7 +97,6 @@ def list_request_rows(reports: list[LoadReport]) -> Iterator[Row]:
         "Interrupted; of those, resumed; of those, late",
         "; ".join(f"{add_field(f'{name}_count'):,}" for name in ("interrupted", "resumed", "late_resumed")),
     )
-    yield "Oldest check", f"{max(report.oldest_check_s or 0 for report in reports):.1f} s"
     error_counts = sum((collections.Counter(report.error_counts) for report in reports), collections.Counter())
     yield "Errors", ", ".join(f"{count:,} x {error}" for error, count in error_counts.most_common(5)) or "none"
 
@@ -179,14 +174,55 @@ def list_slowest_rows(usages: list[MachineUsage]) -> Iterator[Row]:
         yield f"The slowest {role} machines", "; ".join(descriptions)
 
 
+def list_growing_backlogs(gauges: dict[str, dict[int, float]]) -> Iterator[str]:
+    for name in BACKLOG_GAUGES:
+        if len(values := [value for _, value in sorted(gauges[name].items())]) < 4:
+            yield f"{name} was not measured"
+            continue
+        _, second, _, last = map(np.mean, np.array_split(values, 4))
+        if last > max(MIN_BACKLOG_BATCH_COUNT, MAX_BACKLOG_GROWTH * second):
+            yield f"{name} grew from {second:,.0f} to {last:,.0f}"
+
+
+def print_series(reports: list[LoadReport], gauges: dict[str, dict[int, float]], interval_s: int) -> None:
+    """Requests count at their scheduled arrival. A gauge is the largest value of any service during the interval."""
+    names = CHECK_AGE_GAUGE, *BACKLOG_GAUGES
+    labels = "From, s", "Offered", "On time", "Refused", "Late", "Failed", "The model with the most misses", *names
+    print(f"\n| {' | '.join(labels)} |\n{'|---' * len(labels)}|")
+    for start_s in range(0, len(reports[0].series), interval_s):
+        seconds = [second for report in reports for second in report.series[start_s : start_s + interval_s]]
+        offered, on_time, refused, failed = (
+            sum(getattr(each, f"{name}_count") for each in seconds)
+            for name in ("offered", "on_time", "refused", "failed")
+        )
+        miss_counts = sum((collections.Counter(each.miss_counts) for each in seconds), collections.Counter())
+        cells = [
+            *(
+                start_s,
+                offered,
+                f"{on_time / (offered or 1):.2%}",
+                refused,
+                offered - on_time - refused - failed,
+                failed,
+            ),
+            "".join(f"{index}: {count}" for index, count in miss_counts.most_common(1)),
+        ]
+        for name in names:
+            values = [value for time_s, value in gauges[name].items() if start_s < time_s <= start_s + interval_s]
+            cells.append(f"{max(values):.0f}" if values else "")
+        print(f"| {' | '.join(map(str, cells))} |")
+
+
 def print_report(
     paths: Annotated[list[Path], typer.Argument(help="Each load generator's JSON report, and *-samples.jsonl.")],
     limit_cpu_ms: Annotated[float, typer.Option(help="The result of `floor` on the members' machines.")] = 0,
+    interval_s: Annotated[int, typer.Option(min=1, help="Of each row of the second table.")] = 30,
 ) -> None:
     """Print a Markdown table of where the time went. A percentile is the worst of the load generators'."""
     reports = [msgspec.json.decode(path.read_bytes(), type=LoadReport) for path in paths if path.suffix == ".json"]
     started_at_s, duration_s = reports[0].started_at_s, reports[0].duration_s
     usages, memory_mib = [], collections.defaultdict(lambda: collections.defaultdict(list))  # By time and role.
+    gauges = collections.defaultdict(dict)  # By name, then by the time since the start.
     for path in (path for path in paths if path.suffix == ".jsonl"):
         samples = msgspec.json.Decoder(MachineSample).decode_lines(path.read_bytes())
         samples = [each for each in samples if -1 <= each.time_s - started_at_s <= duration_s]
@@ -197,7 +233,14 @@ def print_report(
         for sample in samples:
             for node in sample.nodes:
                 memory_mib[sample.time_s][node.role].append(node.pss_mib)
-    memory = summarize_memory([Sample(key, None, each) for key, each in memory_mib.items()], started_at_s, duration_s)
+                for name, value in node.gauges.items():
+                    time_s = round(sample.time_s - started_at_s)
+                    gauges[name][time_s] = max(value, gauges[name].get(time_s, 0.0))
+    check_ages_s = gauges[CHECK_AGE_GAUGE]
+    samples = [Sample(key, check_ages_s.get(round(key - started_at_s)), each) for key, each in memory_mib.items()]
+    memory = summarize_memory(samples, started_at_s, duration_s)
+    on_time_share = sum(each.on_time_count for each in reports) / sum(each.offered_count for each in reports)
+    reasons = [*list_unsustained_reasons(duration_s, on_time_share, samples, memory), *list_growing_backlogs(gauges)]
     memory_text = ", ".join(
         f"{role} {each.peak_node_mib:.0f} ({each.growth or 0:+.0%})" for role, each in memory.items()
     )
@@ -209,5 +252,8 @@ def print_report(
         *list_machine_rows(usages),
         *list_slowest_rows(usages),
         ("The largest node's MiB, and the role's growth", memory_text),
+        ("Oldest check", f"{max(check_ages_s.values()):.1f} s" if check_ages_s else "not measured"),
+        ("**Sustained**", f"no: {'; '.join(reasons)}" if reasons else "yes"),
     ):
         print(f"| {label} | {text} |")
+    print_series(reports, gauges, interval_s)

@@ -19,6 +19,8 @@ from shardex.trust.identity import SERVICE_ROLES, Role
 
 SAMPLE_INTERVAL_S = 10
 STORE_METRIC_PREFIX = "etcd_network_client_grpc_"
+CHECK_AGE_GAUGE = "oldest_check_seconds"
+BACKLOG_GAUGES = ("unsettled_batches", "unarchived_batches")
 
 
 class NodeSample(msgspec.Struct, array_like=True):
@@ -28,6 +30,7 @@ class NodeSample(msgspec.Struct, array_like=True):
     core_wait_s: float  # The time that its main thread was runnable without a core.
     pss_mib: float
     counters: dict[str, float]  # Those that are not zero.
+    gauges: dict[str, float] = {}
 
 
 class MachineSample(msgspec.Struct):
@@ -53,11 +56,13 @@ def take_sample(nodes: list[NodeDescription], time_s: int) -> MachineSample:
             core_wait_s = int(Path(f"/proc/{node.pid}/schedstat").read_text().split()[1]) / 1e9
             pss_mib = sum(process.memory_full_info().pss for process in processes) / 2**20
             figures = round(cpu_s, 2), round(core_wait_s, 2), round(pss_mib, 1)
-            sample.nodes.append(NodeSample(node.role, node.pid, *figures, fetch_counters(node)))
+            values = fetch_metrics(node)
+            gauges = {name: values.pop(name) for name in (CHECK_AGE_GAUGE, *BACKLOG_GAUGES) if name in values}
+            sample.nodes.append(NodeSample(node.role, node.pid, *figures, values, gauges))
     return sample
 
 
-def fetch_counters(node: NodeDescription) -> dict[str, float]:
+def fetch_metrics(node: NodeDescription) -> dict[str, float]:
     if node.role == Role.STORE:
         directory = Path(node.command[node.command.index("--store-config-dir") + 1])
         context = ssl.create_default_context(cafile=directory / AUTHORITY_FILE_NAME)
@@ -74,6 +79,6 @@ def fetch_counters(node: NodeDescription) -> dict[str, float]:
         return {
             " ".join([each.name.removeprefix(prefix).removesuffix("_total"), *each.labels.values()]): each.value
             for each in samples
-            if each.name.endswith("_total") and each.value
+            if (each.name.endswith("_total") and each.value) or each.name.endswith((CHECK_AGE_GAUGE, *BACKLOG_GAUGES))
         }
     return {}

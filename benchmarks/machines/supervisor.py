@@ -23,13 +23,15 @@ from shardex.model.kernels.launch import load_kernels
 from shardex.node.config import read_config_file
 from shardex.store.server.config import load_store_node_config
 from shardex.store.server.provisioning import load_store_cluster
-from shardex.tasks import retry_until_available, run_together
+from shardex.tasks import retry_until_available, run_periodically, run_together
 from shardex.testing.faults import history
 from shardex.testing.faults.injector import query_store_node
-from shardex.testing.faults.observer import ObservedNode, find_node_process, observe_nodes
+from shardex.testing.faults.observer import ObservedNode, find_node_process
 from shardex.trust.identity import SERVICE_ROLES, Role
 
 ABSENCE_S = 30.0
+RESTART_SCAN_DELAY_S = 10.0
+SCAN_INTERVAL_S = 30.0
 TIME_SLICE_S = 0.005
 KILL_MARKER_NAME = "killed"  # Distinguishes a fault from a node that exited by itself.
 
@@ -40,7 +42,7 @@ def serve_machine(
     output_directory: Annotated[Path, typer.Option("--output-dir")],
     standin_count: Annotated[int, typer.Option(help="Members start once this many models are published.")] = 40,
     churn_share_per_minute: float = 0.01,
-    observed_member_count: Annotated[int, typer.Option(help="Scanned and probed every second, for P1 to P3.")] = 2,
+    observed_member_count: Annotated[int, typer.Option(help="Members whose caches are scanned at a time, for P1.")] = 2,
 ) -> None:
     """Run the nodes of HOST until stopped, and write HOST-samples.jsonl and HOST-history.jsonl."""
     cluster_path = get_cluster_path(plan_directory)
@@ -59,10 +61,14 @@ def serve_machine(
                 await asyncio.to_thread(load_kernels)
                 await retry_until_available(wait_for_models)
                 await start_members(group, {get_index(path): read_config_file(path) for path in member_directories}, {})
-            observed = random.sample(member_directories, min(len(member_directories), observed_member_count))
+
+            async def scan_random_caches() -> None:
+                for directory in random.sample(member_directories, min(len(member_directories), observed_member_count)):
+                    await scan_cache(directory, record_event)
+
             await run_together(
                 record_samples(group.nodes, output_directory / f"{host}-samples.jsonl"),
-                *([observe_nodes(cluster_path, observed, record_event)] if observed else []),
+                run_periodically(scan_random_caches, SCAN_INTERVAL_S),
                 *(supervise_node(group, node, churn_share_per_minute, record_event) for node in group.nodes),
             )
 
@@ -103,11 +109,18 @@ async def supervise_node(
             continue
         await group.stop_nodes([directory])
         if node.role != Role.STORE:
-            await asyncio.to_thread(ObservedNode(directory, record_event).scan_cache)
+            await scan_cache(directory, record_event)
         await asyncio.sleep(ABSENCE_S)
         group.spawn_process(node)
         fault.ended_at_s = time.time()
         record_event(fault)
+        if node.role != Role.STORE:
+            await asyncio.sleep(RESTART_SCAN_DELAY_S)
+            await scan_cache(directory, record_event)
+
+
+async def scan_cache(directory: Path, record_event: history.RecordEvent) -> None:
+    await asyncio.to_thread(ObservedNode(directory, record_event).scan_cache)
 
 
 def kill_nodes(

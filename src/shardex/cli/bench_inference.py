@@ -13,6 +13,7 @@ from shardex.cluster.description import read_cluster_file
 from shardex.errors import InvalidInputError, UnavailableError, VerificationError
 from shardex.testing.load import create_accounts, fetch_target_models, run_benchmark
 from shardex.testing.load_client import LoadTarget
+from shardex.testing.load_history import HistoryOptions
 from shardex.testing.load_report import LoadReport
 from shardex.testing.workloads import generate_arrivals, read_trace
 
@@ -43,6 +44,9 @@ def bench_inference(
     start_at_s: Annotated[float, typer.Option(min=0, help="The Unix time of the schedule's start.")] = 0.0,
     clients: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: by the load.")] = None,
     check_fraction: Annotated[float, typer.Option(min=0, max=1, help="The share of answers to check.")] = 1.0,
+    history_path: Annotated[
+        Path | None, typer.Option("--history", help="Record the requests in this .npz file. It needs --accounts.")
+    ] = None,
     is_json: JsonOption = False,
 ) -> None:
     """Send requests in open loop, check the answers and report the on-time rate."""
@@ -54,6 +58,8 @@ def bench_inference(
         raise InvalidInputError(f"--machines {machines} needs --start-at-s, and --seed or --trace, the same on each")
     if start_at_s and not 0 < start_at_s - time.time() < MAX_START_DELAY_S:
         raise InvalidInputError(f"--start-at-s {start_at_s} is not a Unix time in the next {MAX_START_DELAY_S:g} s")
+    if history_path and not (accounts and history_path.suffix == ".npz" and history_path.parent.is_dir()):
+        raise InvalidInputError(f"--history {history_path} needs --accounts, the suffix .npz and an existing directory")
     description = read_cluster_file(cluster_path)
     # A trace refers to models by index, so skipping a revoked model would send its requests to another.
     names = model or ([entry.name for entry in description.models] if trace else [])
@@ -76,7 +82,10 @@ def bench_inference(
     target = LoadTarget(
         description.api_urls, description.api_key, models, temperature, verification, account_keys, is_resuming
     )
-    report = run_benchmark(description, target, arrivals, duration_s, clients, check_fraction, is_steady, start_at_s)
+    history = HistoryOptions(history_path, machine_index, machines) if history_path else None
+    report = run_benchmark(
+        description, target, arrivals, duration_s, clients, check_fraction, is_steady, start_at_s, history
+    )
     (print_json if is_json else _print_report)(report)
     if report.wrong_honest_chain_count:
         raise VerificationError(

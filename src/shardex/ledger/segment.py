@@ -133,11 +133,14 @@ def search_segment(name: str, file: BinaryIO, query: RequestQuery) -> list[Logge
 
 
 def verify_segment(name: str, content: bytes) -> None:
+    list_segment_batches(name, content)
+
+
+def list_segment_batches(name: str, content: bytes) -> list[StoredBatch]:
     file = io.BytesIO(content)
     header = _read_header(name, file, _HeaderPrefix)
     header_end = file.tell()
-    for entry in header.batches:
-        _read_batch(name, file, header_end, entry)
+    return [_read_batch(name, file, header_end, entry) for entry in header.batches]
 
 
 def _read_header(name: str, file: BinaryIO, header_type: type[_HeaderT]) -> _HeaderT:

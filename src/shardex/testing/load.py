@@ -20,6 +20,7 @@ from shardex.errors import InvalidInputError, NotFoundError, ShardexError
 from shardex.registry.access import add_api_key, find_api_key
 from shardex.testing.answers import find_wrong_answers
 from shardex.testing.load_client import TOKEN_DEADLINE_S, LoadTarget, RequestResult, TargetModel
+from shardex.testing.load_history import HistoryOptions, write_load_history
 from shardex.testing.load_monitor import collect_samples
 from shardex.testing.load_processes import run_load
 from shardex.testing.load_report import SERVED_OUTCOMES, LoadReport, summarize_run
@@ -28,6 +29,7 @@ from shardex.testing.workloads import Arrival, create_warm_up
 # A request counts as its tokens and two more messages. More processes would each wake with cold caches.
 MESSAGES_PER_S_PER_CLIENT = 14_000
 ANSWERS_PER_CHECKER = 200
+ACCOUNT_PREFIX = "benchmark-"
 ACCOUNT_CREDIT = 10**11  # About 12 million `full` requests.
 EXPECTED_TOKEN_INTERVAL_S = 0.65 * TOKEN_DEADLINE_S  # Of a paced stream. It sizes the population of a steady start.
 NETWORK_FACTOR = 1.5  # The same for a stream whose network time dominates.
@@ -64,7 +66,7 @@ async def create_accounts(cluster_path: Path, description: ClusterDescription, a
     """Return the API keys of funded accounts. They derive from the admin key, so every run and machine reuses them."""
     if not description.admin_key:
         raise InvalidInputError(f"account_count={account_count} needs `admin_key` in the cluster file")
-    account_ids = [f"benchmark-{index}" for index in range(account_count)]
+    account_ids = [f"{ACCOUNT_PREFIX}{index}" for index in range(account_count)]
     api_keys = ["sx-" + blake3(f"{description.admin_key}/{each}".encode()).hexdigest(24) for each in account_ids]
     async with open_registry(cluster_path) as registry:
         await registry.api_keys.refresh()
@@ -89,6 +91,7 @@ def run_benchmark(
     check_fraction: float = 1.0,
     is_steady: bool = False,
     start_at_s: float = 0.0,
+    history: HistoryOptions | None = None,
 ) -> LoadReport:
     """Blocks. `duration_s` is the length of the schedule. A random `check_fraction` of the answers is checked.
 
@@ -105,6 +108,8 @@ def run_benchmark(
     with collect_samples(description) as samples:
         end_s = duration_s if is_steady else math.inf
         run = run_load(target, arrivals, client_count, description.nodes, end_s, start_at_s)
+    if history:
+        write_load_history(history, target, run)
     served = [result for result in run.results if result.outcome in SERVED_OUTCOMES]
     checked = random.sample(served, math.ceil(check_fraction * len(served)))
     checker_count = min(core_count, 1 + len(checked) // ANSWERS_PER_CHECKER)

@@ -73,6 +73,7 @@ class RequestResult(Struct, gc=False):
     block_indexes: tuple[int, ...] = ()
     job_credits: tuple[int, ...] = ()
     credit: int = 0
+    account_index: int = 0
     api_url: str = ""  # The gateway that was tried last.
     try_count: int = 0  # HTTP requests other than redirected ones, and connections that failed.
     interruption_count: int = 0  # Lost connections after which it tried to resume.
@@ -134,8 +135,8 @@ async def send_arrivals(
                 continue
             seed_counts[seed := result.arrival.seed] += 1  # A trace may repeat a seed.
             digest = blake3(b"%d %d" % (seed, seed_counts[seed])).digest()  # It selects the account and the gateway.
-            api_key = api_keys[bisect.bisect(key_weights, int.from_bytes(digest[:6]) / 2**48 * key_weights[-1])]
-            exchange = _Exchange(target, pools, api_key, result, scheduled_s, end_s)
+            result.account_index = bisect.bisect(key_weights, int.from_bytes(digest[:6]) / 2**48 * key_weights[-1])
+            exchange = _Exchange(target, pools, api_keys[result.account_index], result, scheduled_s, end_s)
             task = task_group.create_task(exchange.run(gateways, int.from_bytes(digest[6:12])))
             open_tasks.add(task)
             task.add_done_callback(open_tasks.discard)

@@ -100,7 +100,7 @@ def list_unsustained_reasons(
     if (oldest_check_s := find_oldest_check_s(samples) or 0.0) > MAX_SUSTAINED_CHECK_AGE_S:
         reasons.append(f"oldest_check_s={oldest_check_s:.1f} is over {MAX_SUSTAINED_CHECK_AGE_S:g}")
     if failed_count := sum(sample.oldest_check_s is None for sample in samples):
-        reasons.append(f"{failed_count} of {len(samples)} queries of /v1/audits failed")
+        reasons.append(f"{failed_count} of {len(samples)} samples have no age of the oldest check")
     if not memory or any(report.growth is None for report in memory.values()):
         reasons.append("memory growth was not measured for every role")
     for role, report in memory.items():

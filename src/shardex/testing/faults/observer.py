@@ -5,7 +5,7 @@ import contextlib
 import random
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -126,15 +126,22 @@ async def observe_nodes(cluster_path: Path, directories: Sequence[Path], record_
     """Until cancelled, scan and probe the local nodes in `directories`. `cluster_path` must be an operator's."""
     nodes = [ObservedNode(directory, record_event) for directory in directories]
     operator = Operator.from_cluster_file(cluster_path)
+    with open_endpoint(operator, Role.GATEWAY) as endpoint:  # Members run screens only for a gateway.
+        async with operator.open_registry() as registry:
+            await run_together(
+                registry.run(),
+                _scan_caches(nodes),
+                *(_probe_member(node, endpoint, registry) for node in nodes if node.is_member),
+            )
+
+
+@contextlib.contextmanager
+def open_endpoint(operator: Operator, role: Role) -> Iterator[Endpoint]:
+    """Yield an endpoint with a temporary identity of `role`. Call this in a running event loop."""
     with tempfile.TemporaryDirectory() as directory:
-        operator.provision_node(Path(directory), Role.GATEWAY, {})  # Members run screens only for a gateway.
+        operator.provision_node(Path(directory), role, {})
         with contextlib.closing(Endpoint(NodeDirectory(Path(directory)).load_credentials())) as endpoint:
-            async with operator.open_registry() as registry:
-                await run_together(
-                    registry.run(),
-                    _scan_caches(nodes),
-                    *(_probe_member(node, endpoint, registry) for node in nodes if node.is_member),
-                )
+            yield endpoint
 
 
 async def _scan_caches(nodes: list[ObservedNode]) -> NoReturn:
