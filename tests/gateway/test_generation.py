@@ -50,6 +50,30 @@ async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
     billing.commit_record.assert_awaited_once_with(0, is_interim=False)
 
 
+@run_in_virtual_time
+async def test_spare_time_of_a_token_excludes_the_time_before_admission(model):
+    loop, admission = asyncio.get_running_loop(), AdmissionControl(Deadlines())
+    request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling(), arrived_at_s=loop.time())
+    await asyncio.sleep(0.5)  # Other schedulers refuse it.
+    admission.admit_request(request, model)
+    admission.get_reservation(request).network_s = 0.1
+    sink, spare_times_s = mock.Mock(is_buffered=False, is_ready=None, end_output=mock.AsyncMock()), []
+    sink.watch_sent_count = lambda: None
+
+    async def start_attempt(_model, _request, _token_ids, _members, _failure_count, handle_token, *_):
+        attempt = mock.Mock(ended=loop.create_future(), committed_count=1, issued_at_s=loop.time(), members=[])
+        for _ in range(2):
+            await asyncio.sleep(0.25)
+            handle_token(attempt, 7)
+            spare_times_s.append(sink.spare_s)
+        attempt.ended.set_result(None)
+        return attempt
+
+    chains = mock.MagicMock(start_attempt=start_attempt, admission=admission)
+    await Generation(request, model, chains, sink).run(create_billing(), mock.AsyncMock())
+    assert spare_times_s == pytest.approx([2.1 - 0.75, 2.4 - 1.0])
+
+
 class FullChain:
     """Its members are full until `free_at_s`, except for the first attempt if `has_first_token`."""
 
@@ -100,7 +124,7 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
     failed_at_s, waits_s = loop.time(), {}
 
     async def start_attempt(_model, request, token_ids, _members, _failure_count, handle_token, *_):
-        attempt = mock.Mock(ended=loop.create_future(), committed_count=1, issued_at_s=loop.time())
+        attempt = mock.Mock(ended=loop.create_future(), committed_count=1, issued_at_s=loop.time(), members=[])
         attempt.members, attempt.ticket = [MemberState("member")], mock.Mock(is_retained=False)
         job = admission.get_reservation(request)
         admission.planner.prepare_attempt(job, len(token_ids), 0)

@@ -65,9 +65,9 @@ async def test_heartbeat_from_a_wrong_clock_does_not_wait_for_a_whole_tick():
 async def test_urgent_token_and_other_messages_follow_the_waiting_tokens_of_their_stream():
     sent, outbox = await create_outboxes(1, 500)
     await asyncio.sleep(0.1)
-    for stream_id, spare_s in (1, math.inf), (2, -0.1), (3, 0.7):
+    for stream_id, spare_s in (1, math.inf), (2, -0.1), (3, 0.45 + ticks.DELIVERY_TIME_S):
         outbox.add_token(stream_id, 10, b"a", spare_s)
-    outbox.add_token(1, 11, b"b", 0.6)
+    outbox.add_token(1, 11, b"b", 0.35 + ticks.DELIVERY_TIME_S)
     outbox.send(end := messages.EndOutput(2, True))
     await asyncio.sleep(1)
     assert sent == [

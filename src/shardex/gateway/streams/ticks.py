@@ -25,7 +25,9 @@ MAX_TICK_S = HEARTBEAT_INTERVAL_S
 MAX_BUSY_TICK_S = 2 * MAX_TICK_S
 BUSY_CPU_SHARE = 0.35
 CPU_WINDOW_S = 2.0
-DELIVERY_TIME_S = 0.25  # From the end of a tick to the client, with the waits for two busy event loops.
+# No token waits until it is nearer to its deadline. This covers the way from the client to the front end, and back from
+# the end of a tick through two busy event loops. A stream with little lead takes that risk at every tick.
+DELIVERY_TIME_S = 0.7
 PHASES_S = tuple(index * MAX_BUSY_TICK_S / 4 for index in range(4))
 HEARTBEAT_LEAD_S = 0.125
 MAX_REPLY_DELAY_S = 0.25  # Of a heartbeat's reply. It must arrive before the next heartbeat is due.

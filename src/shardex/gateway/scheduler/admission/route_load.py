@@ -95,6 +95,11 @@ class Reservation:
         """Return when the next token is due."""
         return self.admitted_at_s + self.timeout_s + self.token_count * (self.costs.token_interval_s + self.network_s)
 
+    def compute_delivery_deadline_s(self, arrived_at_s: float) -> float:
+        """Return when the client expects the latest token. It counts the refusals and waits before admission too."""
+        interval_s = self.costs.token_interval_s
+        return arrived_at_s + self.timeout_s + self.token_count * (interval_s + self.network_s) - interval_s
+
     def compute_spare_s(self, now_s: float) -> float:
         """Return how long it may wait, and still have its whole timeout to compute the next token from the start."""
         return max(0.0, self.get_deadline_s() - self.timeout_s - now_s)

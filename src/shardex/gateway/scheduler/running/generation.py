@@ -354,8 +354,7 @@ class Generation:
         if attempt.is_first_token:
             self._record_first_token_time()
             self._sink.start_attempt(attempt.ticket)
-        job = self._job  # It has counted this token, so its deadline is that of the next.
-        self._sink.spare_s = job.get_deadline_s() - job.costs.token_interval_s - job.network_s - get_monotonic_s()
+        self._sink.spare_s = self._job.compute_delivery_deadline_s(self.request.arrived_at_s) - get_monotonic_s()
         return self._sink.add_token(token_id, attempt.edge_digests)
 
     def _record_first_token_time(self) -> None:
