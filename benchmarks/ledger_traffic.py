@@ -24,14 +24,12 @@ import pytest
 
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import encode_state
-from shardex.accounting.closes import Closes
-from shardex.accounting.history import History
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import LedgerWriter
+from shardex.errors import InsufficientCreditError, UnavailableError
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT, SettlementBatch
 from shardex.ledger.batch import get_job_check_id
-from shardex.ledger.closing import DeliveredAttempt, create_close
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
@@ -95,7 +93,9 @@ def measure_callbacks(patch):
     def run_and_measure(handle):
         started_at_s = time.perf_counter()
         run_handle(handle)
-        counters["cpu", handle._context.get(role, "load generator")] += time.perf_counter() - started_at_s
+        role_name, duration_s = handle._context.get(role, "load generator"), time.perf_counter() - started_at_s
+        counters["cpu", role_name] += duration_s
+        counters["longest callback", role_name] = max(counters["longest callback", role_name], duration_s)
 
     patch.setattr(asyncio.Handle, "_run", run_and_measure)
 
@@ -192,7 +192,7 @@ class Load:
         self._population, self._writers = population, writers
         self._tasks = set()
         self._lost_count, self._first_index = lost_count, 0  # The first gateways crash in `end_streams`.
-        self._running = {}  # By task: the gateway's index, the stream and its start time.
+        self._running = {}  # By task: the gateway's index, the stream once it is admitted, and its start time.
 
     async def run(self, rate_per_s):
         loop = asyncio.get_running_loop()
@@ -210,16 +210,22 @@ class Load:
         for task, (index, stream, started_at_s) in self._running.items():
             if index < self._lost_count:
                 task.cancel()
-                streams.append((self._writers[index], stream, now_s - started_at_s))
+                streams += [(self._writers[index], stream, now_s - started_at_s)] if stream else []
         return streams
 
     async def _run_request(self, gateway_index):
         writer, loop, revision = self._writers[gateway_index], asyncio.get_running_loop(), 0
         stream, started_at_s = self._population.create_stream(writer.create_request_id(), gateway_index), loop.time()
         max_credit = BLOCK_COUNT * (stream.prompt_count + stream.output_count)
-        reservation = await writer.reserve(stream.record.account_id, max_credit)
         counters["requests"] += 1
+        self._running[asyncio.current_task()] = gateway_index, None, started_at_s
+        try:
+            reservation = await writer.reserve(stream.record.account_id, max_credit)
+        except (InsufficientCreditError, UnavailableError):
+            counters["refusals"] += 1
+            return
         counters["waits"] += loop.time() > started_at_s
+        counters["waits over 1 s"] += loop.time() > started_at_s + 1
         started_at_s = loop.time()
         self._running[asyncio.current_task()] = gateway_index, stream, started_at_s
         for time_s in stream.list_record_times_s():
@@ -249,7 +255,8 @@ class Load:
 def print_counters(duration_s):
     request_count, totals = counters["requests"], collections.Counter()
     print(f"{request_count / duration_s:,.0f} requests/s, with {counters['records'] / request_count:.2f} records each")
-    print(f"waited for an allowance: {counters['waits'] / request_count:.2%} of requests")
+    shares = (f"{name} {counters[name] / request_count:.2%}" for name in ("waits", "waits over 1 s", "refusals"))
+    print(f"for credit: {', '.join(shares)}")
     for kind in ("written", "read"):
         sizes = collections.Counter({key[1]: size for key, size in counters.items() if key[0] == kind})
         totals[kind] = sizes.total() / duration_s / 1e6
@@ -262,52 +269,19 @@ def print_counters(duration_s):
     print(f"largest transaction: {counters['largest transaction'] / 1e6:.2f} MB")
     print(f"conflicts: {counters['conflicts'] / duration_s:.1f}/s")
     for key, cpu_s in sorted(item for item in counters.items() if item[0][0] == "cpu"):
-        print(f"CPU of {key[1]}: {cpu_s / duration_s:.2f} cores, {1e6 * cpu_s / request_count:.0f} us per request")
+        costs = f"{cpu_s / duration_s:.2f} cores, {1e6 * cpu_s / request_count:.0f} us per request"
+        print(f"CPU of {key[1]}: {costs}, longest callback {1000 * counters['longest callback', key[1]]:.0f} ms")
 
 
-async def measure_closes(cooperative, load, writers, lost_count):
-    """Close the streams of the first `lost_count` writers at the others, whose own load continues."""
-    loop, archive, closers = asyncio.get_running_loop(), cooperative.create_archive_client(), []
-    started_at_s, call_any_host = loop.time(), archive.call_any_host
-    archive.call_any_host = lambda *arguments: (counters.update(["archive calls"]), call_any_host(*arguments))[1]
-    for writer in writers[lost_count:]:
-        store = cooperative.create_client()
-        closers.append(Closes(store, writer, History(store, archive)))
-    tasks = [call_as("closers", asyncio.create_task, closes.run()) for closes in closers]
-
-    async def close_stream(writer, stream, age_s):
-        jobs = stream.create_record(min(age_s, stream.list_record_times_s()[-1]), 0).jobs
-        attempt = DeliveredAttempt([job.signed_receipt.receipt for job in jobs], [job.credit for job in jobs])
-        closes, ids = random.choice(closers), (stream.record.request_id, stream.record.account_id)
-
-        async def create_record(previous):
-            return create_close(*ids, previous, [attempt], lambda _: [Disposition.UNDRAWN] * BLOCK_COUNT, time.time())
-
-        await closes.write_close(closes.create_close(ids[0], writer.process_id), create_record)
-        load.acknowledged_credit += sum(attempt.credits) - stream.paid_credit
-        return loop.time() - started_at_s
-
-    counters.clear()
-    load.latencies_s.clear()
-    streams = load.end_streams()
-    closing = [call_as("closers", asyncio.create_task, close_stream(*each)) for each in streams]
-    durations_s = sorted(await asyncio.gather(*closing))
-    median_s = durations_s[len(streams) // 2]
-    print(f"closed {len(streams):,} streams: half after {median_s:.1f} s, all after {durations_s[-1]:.1f} s")
-    print(
-        f"archive calls: {counters['archive calls']:,}; longest commit of another stream: {max(load.latencies_s):.2f} s"
-    )
-    print_counters(durations_s[-1])
-    assert all(task.cancel() for task in tasks)
-
-
-async def measure_traffic(options, cooperative):
+async def start_cooperative(options, cooperative, get_grant_credit=lambda _: 10**12):
+    """Return the population, the coordinators, the writers and their tasks."""
     cooperative.memory = CountingStore()
     cooperative.hosts = dict(itertools.islice(cooperative.hosts.items(), 2))  # A third copy would only take disk space.
     cooperative.connect_operator()
     population = Population(options.members, options.accounts, options.gateways)
     await population.write_checkpoint(cooperative.store)
-    await asyncio.gather(*(grant_credit(cooperative.store, each, 10**12) for each in population.account_ids))
+    grants = ((account_id, get_grant_credit(rank)) for rank, account_id in enumerate(population.account_ids, 1))
+    await asyncio.gather(*(grant_credit(cooperative.store, *grant) for grant in grants))
     coordinators = [
         call_as(f"coordinator {index}", cooperative.start_coordinator, f"coordinator-{index}")
         for index in range(options.coordinators)
@@ -317,10 +291,25 @@ async def measure_traffic(options, cooperative):
         for index in range(options.gateways)
     ]
     await asyncio.gather(*(writer.start() for writer in writers))
-    tasks = [call_as("writers", asyncio.create_task, writer.run()) for writer in writers]
-    load = Load(population, writers, options.lost_gateways)
-    tasks.append(asyncio.create_task(load.run(options.rate)))
     gc.disable()  # One process holds every role's objects, so a collection would cost each role too much.
+    return population, coordinators, writers, [call_as("writers", asyncio.create_task, each.run()) for each in writers]
+
+
+async def verify_credit(cooperative, load, writers, tasks):
+    """Stop the load and the writers. The last of `tasks` runs the load."""
+    load.is_stopped = True
+    assert tasks.pop().cancel()
+    await asyncio.sleep(2)
+    assert all(task.cancel() for task in tasks)
+    await asyncio.gather(*(writer.close() for writer in writers))
+    members = await cooperative.reader.list_members()
+    assert sum(each.pending_credit + each.settled_credit for each in members.values()) == load.acknowledged_credit
+
+
+async def measure_traffic(options, cooperative):
+    population, _, writers, tasks = await start_cooperative(options, cooperative)
+    load = Load(population, writers)
+    tasks.append(asyncio.create_task(load.run(options.rate)))
     await asyncio.sleep(options.warmup_s)
     counters.clear()
     backlogs = []
@@ -333,37 +322,27 @@ async def measure_traffic(options, cooperative):
     started_at_s = time.time()
     await call_as("query", asyncio.create_task, cooperative.reader.get_balance(population.account_ids[0]))
     print(f"balance query: {time.time() - started_at_s:.1f} s, {1000 * counters['cpu', 'query']:.1f} CPU ms")
-    if lost_count := options.lost_gateways:
-        assert all(task.cancel() for task in tasks[:lost_count])
-        await measure_closes(cooperative, load, writers, lost_count)
-        tasks, writers = tasks[lost_count:], writers[lost_count:]
-    load.is_stopped = True
-    assert tasks.pop().cancel()
-    await asyncio.sleep(2)
-    assert all(task.cancel() for task in tasks) and not any(each.task.done() for each in coordinators)
-    await asyncio.gather(*(writer.close() for writer in writers))
-    members = await cooperative.reader.list_members()
-    assert sum(each.pending_credit + each.settled_credit for each in members.values()) == load.acknowledged_credit
+    await verify_credit(cooperative, load, writers, tasks)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--rate", type=float, default=2000, help="requests per second")
     parser.add_argument("--gateways", type=int, default=128)
     parser.add_argument("--members", type=int, default=6000)
     parser.add_argument("--accounts", type=int, default=500, help="with Zipf popularity")
     parser.add_argument("--coordinators", type=int, default=2)
-    parser.add_argument(
-        "--lost-gateways", type=int, default=0, help="crash this many at the end, and close their streams"
-    )
     parser.add_argument("--warmup-s", type=float, default=90)
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--seed", type=int, default=0)
-    options = parser.parse_args()
+    return parser
+
+
+def run_benchmark(measure, options):
     with tempfile.TemporaryDirectory() as directory, pytest.MonkeyPatch.context() as patch:
         measure_callbacks(patch)
-        simulation.run_simulation(lambda each: measure_traffic(options, each), Path(directory), patch, options.seed)
+        simulation.run_simulation(lambda each: measure(options, each), Path(directory), patch, options.seed)
 
 
 if __name__ == "__main__":
-    main()
+    run_benchmark(measure_traffic, create_parser(__doc__).parse_args())

@@ -111,6 +111,7 @@ class StoreClient:
         self.timeout_probability = 0.0
         self.is_partitioned = False
         self.is_dropping_replies = False
+        self.latency_range_s = 0.001, 0.005  # Of a request, and of its reply.
         self.write_delay_s = 0.0  # The process pauses between deciding on a write and sending it.
         self._store = store
         self._generator = generator
@@ -131,7 +132,7 @@ class StoreClient:
             await asyncio.sleep(0.2)
 
     async def _call_store(self, operation):
-        await asyncio.sleep(self._generator.uniform(0.001, 0.005))
+        await asyncio.sleep(self._generator.uniform(*self.latency_range_s))
         if self.is_partitioned or self._generator.random() < self.timeout_probability:
             if not self.is_partitioned and (delay_s := self._generator.choice([None, 0.001, 0.3, 0.6, 3.0, 8.0])):
                 asyncio.get_running_loop().call_later(delay_s, operation)
@@ -140,7 +141,7 @@ class StoreClient:
         result = operation()
         if self.is_dropping_replies:
             raise UnavailableError("injected loss of the reply")
-        await asyncio.sleep(self._generator.uniform(0.001, 0.005))
+        await asyncio.sleep(self._generator.uniform(*self.latency_range_s))
         return result
 
 
