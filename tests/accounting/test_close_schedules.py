@@ -139,6 +139,10 @@ class CloseScenario(Scenario):
 
         stream.close_count += await self.get_closes(gateway).write_close(close, create_record) is not None
 
+    def has_enough_traffic(self):
+        close_counts = collections.Counter(stream.close_count for stream in self.streams if stream.must_be_paid)
+        return min(close_counts[count] for count in (0, 1, 2)) >= 10
+
     async def check_history(self):
         await asyncio.sleep(60)
         for gateway in self.gateways:
@@ -174,8 +178,7 @@ class CloseScenario(Scenario):
             balance = await reader.get_balance(account_id)
             assert balance.spent_credit - balance.refunded_credit == credit, "a position is paid twice"
         assert (await reader.get_audit_totals()).job_count == job_count
-        close_counts = collections.Counter(stream.close_count for stream in self.streams)
-        assert min(close_counts[count] for count in (0, 1, 2)) >= 10, "too little traffic"
+        assert self.has_enough_traffic(), "too little traffic"
         await self.check_nothing_remains_open()
 
     def resolve_checks(self, gateway):

@@ -72,7 +72,9 @@ class Scenario:
         self.coordinators = [self.cooperative.start_coordinator(f"coordinator-{index}") for index in range(2)]
         checker = asyncio.create_task(self.run_checks())
         clients = [asyncio.create_task(self.run_client()) for _ in range(12)]
-        for index in range(FAULT_COUNT):
+        for index in range(2 * FAULT_COUNT):
+            if index >= FAULT_COUNT and self.has_enough_traffic():
+                break
             await self.generator.choice(self.faults)(self.generator.choice([0.5, 3.0, 7.0, 14.0]))
             if index == FAULT_COUNT // 2:
                 await self.cooperative.convictions.put(MEMBER_IDS[1], "tampered with a chunk")
@@ -81,6 +83,9 @@ class Scenario:
         await asyncio.sleep(60)
         assert checker.cancel(), checker.exception()
         await self.check_history()
+
+    def has_enough_traffic(self):
+        return True
 
     async def run_client(self):
         while True:

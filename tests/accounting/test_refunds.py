@@ -86,10 +86,9 @@ async def test_successor_refunds_during_an_archive_outage_and_backlog(cooperativ
         await gateway.commit_request([create_job("member")], "bob")
         await asyncio.sleep(1)
     leader.task.cancel()
-    with mock.patch.object(settler, "BACKLOG_BATCH_COUNT", 2):
-        await cooperative.convictions.put("member", "reason")
-        cooperative.start_coordinator("successor")
-        await asyncio.sleep(settler.TAKEOVER_TIMEOUT_S + 3)
+    await cooperative.convictions.put("member", "reason")
+    cooperative.start_coordinator("successor")
+    await asyncio.sleep(settler.TAKEOVER_TIMEOUT_S + 3)
     assert await get_refunds(cooperative) == {"alice": 10, "bob": 30}
 
 

@@ -6,7 +6,7 @@ import collections
 from shardex.accounting import layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
-from shardex.accounting.ring import RANK_DELAY_S, WATCHED_WRITER_COUNT
+from shardex.accounting.ring import ADOPTION_LEASE_DURATION_S, WATCHED_WRITER_COUNT
 from shardex.accounting.standings import IDLE_TIMEOUT_S, MAX_WRITE_COUNT
 from shardex.errors import UnavailableError
 from shardex.ledger.encoding import encode_value
@@ -46,16 +46,25 @@ async def test_only_the_first_writer_reads_every_head(cooperative):
 
 
 @simulate
-async def test_nearest_live_successor_adopts_each_of_many_dead_writers_in_time(cooperative):
+async def test_many_dead_writers_are_each_replayed_once_by_different_successors_in_time(cooperative):
     gateways = await start_ring(cooperative, 30)
     dead = [*gateways[:3], gateways[10], gateways[-1]]
     for gateway in dead:
         await gateway.commit_request([create_drawn_job()])
+    survivors, prepared_jobs, preparation_s = [each for each in gateways if each not in dead], [], 2
+
+    async def prepare_slowly(checks):
+        prepared_jobs.extend(check.job for check in checks)
+        await asyncio.sleep(preparation_s)
+
+    for gateway in survivors:
+        gateway.writer.prepare_adoption = prepare_slowly
     for gateway in dead:
         gateway.task.cancel()
-    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
-    assert list_check_ids(gateways[3]) == list_check_ids(*gateways[:3], gateways[-1])
-    assert list_check_ids(gateways[11]) == list_check_ids(gateways[10])
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2 + preparation_s)
+    assert list_check_ids(*survivors) == list_check_ids(*dead)
+    assert (len(prepared_jobs), max(len(each.open_jobs) for each in survivors)) == (len(dead), 1)
+    assert cooperative.memory.count_keys(layout.ADOPTION_LEASE_PREFIX) == 0
     await asyncio.sleep(2)
     assert [each for each in gateways if each not in dead and each.writer._ring.is_first] == [gateways[3]]
 
@@ -89,8 +98,9 @@ async def test_sole_survivor_adopts_more_writers_than_it_watches(cooperative):
 
 
 @simulate
-async def test_further_successor_adopts_if_the_nearest_one_cannot(cooperative):
+async def test_another_successor_adopts_if_the_first_one_cannot(cooperative):
     dead, nearest, further = await start_ring(cooperative, 3)
+    further.store.write_delay_s = 0.1
     offered_checks = []
 
     async def refuse_adoption(checks):
@@ -100,8 +110,21 @@ async def test_further_successor_adopts_if_the_nearest_one_cannot(cooperative):
     nearest.writer.prepare_adoption = refuse_adoption
     await dead.commit_request([create_drawn_job()])
     dead.task.cancel()
-    await asyncio.sleep(ADOPTION_TIMEOUT_S + RANK_DELAY_S + 2)
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
     assert (nearest.open_jobs, further.open_jobs, [offered_checks[0].job]) == ([], dead.open_jobs, dead.open_jobs)
+
+
+@simulate
+async def test_lease_of_an_adopter_that_never_finishes_expires(cooperative):
+    dead, stalled, further = await start_ring(cooperative, 3)
+    further.store.write_delay_s = 0.1
+    stalled.writer.prepare_adoption = lambda _: asyncio.Future()
+    await dead.commit_request([create_drawn_job()])
+    dead.task.cancel()
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
+    assert further.open_jobs == []
+    await asyncio.sleep(ADOPTION_LEASE_DURATION_S)
+    assert further.open_jobs == dead.open_jobs
 
 
 @simulate

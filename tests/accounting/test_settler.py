@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import time
 from unittest import mock
 
 from shardex.accounting import checkpoint, layout, settler
@@ -90,3 +91,31 @@ async def test_stall_of_settlement_is_measured_only_while_batches_wait(cooperati
     assert 37 < await measure_stall_s() < 41
     cooperative.start_coordinator()
     assert await measure_stall_s() == 0
+
+
+async def measure_takeover_s(cooperative, interrupt_leader):
+    """Return how long after `interrupt_leader` a successor leads, while 1,100 batches wait."""
+    gateway, leader = await start_funded_gateway(cooperative), cooperative.start_coordinator("leader")
+    gateway.store.latency_range_s = 0, 0
+    await asyncio.sleep(1)
+    successor, started_at_s = cooperative.start_coordinator("successor"), time.time()
+    interrupt_leader(leader)
+    for _ in range(1100):
+        await gateway.commit_request([create_job("member")])
+    await asyncio.sleep(1)
+    while not successor.settlement.get_metrics().settlement_leader:
+        await asyncio.sleep(0.1)
+    return time.time() - started_at_s
+
+
+@simulate
+async def test_lost_leader_is_replaced_as_soon_under_a_backlog(cooperative):
+    assert await measure_takeover_s(cooperative, lambda leader: leader.task.cancel()) < settler.TAKEOVER_TIMEOUT_S + 2
+
+
+@simulate
+async def test_leader_in_a_long_round_is_replaced_only_after_the_stall_timeout(cooperative):
+    def stall_checkpoints(leader):
+        leader.settlement._settler._write_checkpoint = lambda *_: asyncio.Future()
+
+    assert 0 <= await measure_takeover_s(cooperative, stall_checkpoints) - settler.STALL_TIMEOUT_S < 2

@@ -24,6 +24,7 @@ class Suspect(NamedTuple):
     writer_id: str
     head: layout.Head
     head_revision: int
+    lease_revision: int  # Of its expired lease; 0 if it has none.
 
 
 class Adoption(NamedTuple):
@@ -42,6 +43,18 @@ def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
             break
         selected_checks.append(check)
     return selected_checks
+
+
+async def acquire_lease(store: Store, suspect: Suspect) -> int | None:
+    """Return the revision of the new lease; None if another watcher was first, or the head has changed."""
+    lease_key = layout.ADOPTION_LEASE_PREFIX + suspect.writer_id
+    conditions = {lease_key: suspect.lease_revision, layout.HEAD_PREFIX + suspect.writer_id: suspect.head_revision}
+    return await store.transact(conditions, {lease_key: b""})
+
+
+async def release_lease(store: Store, writer_id: str, lease_revision: int) -> None:
+    lease_key = layout.ADOPTION_LEASE_PREFIX + writer_id
+    await store.transact({lease_key: lease_revision}, {}, [lease_key])
 
 
 async def read_adoption(store: Store, suspect: Suspect) -> Adoption:

@@ -20,6 +20,7 @@ ResultT = TypeVar("ResultT")
 HEADS_SELECTOR = Selector(layout.HEAD_PREFIX, is_prefix=True)
 BATCHES_PER_READ = 32
 MAX_BUFFERED_BATCH_COUNT = 1024  # Divided among the writers.
+REPLAY_WINDOW_SIZE = 256  # A busy gateway's open checks span about this many batches.
 MIN_WINDOW_SIZE = 4  # Per writer. With 1, each batch would need a round trip of its own.
 MAX_TRUNCATION_RETRY_COUNT = 5
 
@@ -50,7 +51,10 @@ def iterate_log(store: Store, writer_id: str, after_sequence: int, last_sequence
 
 
 async def iterate_logs(
-    store: Store, after_sequences: Mapping[str, int], last_sequences: Mapping[str, int]
+    store: Store,
+    after_sequences: Mapping[str, int],
+    last_sequences: Mapping[str, int],
+    max_window_size: int = BATCHES_PER_READ,
 ) -> AsyncIterator[StoredBatch]:
     """Yield the batches of all writers in the order of revision.
 
@@ -66,7 +70,7 @@ async def iterate_logs(
     buffered_counts: collections.Counter[str] = collections.Counter()
     while unread_sequences or buffered_batches:
         window_size = min(
-            BATCHES_PER_READ, max(MIN_WINDOW_SIZE, MAX_BUFFERED_BATCH_COUNT // (len(unread_sequences) or 1))
+            max_window_size, max(MIN_WINDOW_SIZE, MAX_BUFFERED_BATCH_COUNT // (len(unread_sequences) or 1))
         )
         positions: list[tuple[str, int]] = []
         for writer_id, sequences in list(unread_sequences.items()):
@@ -110,7 +114,9 @@ async def replay_open_checks(
     `on_batch` receives each replayed batch with its revision.
     """
     checks = OpenChecks()
-    async for stored in iterate_log(store, writer_id, head.replay_sequence - 1, head.sequence):
+    sequences = {writer_id: head.replay_sequence - 1}, {writer_id: head.sequence}
+    async for stored in iterate_logs(store, *sequences, REPLAY_WINDOW_SIZE):
+        await asyncio.sleep(0)  # The event loop also serves streams.
         checks.apply_batch(batch := stored.decode_batch(), stored.sequence, stored.revision)
         on_batch(batch, stored.revision)
         if stored.sequence == head.replay_sequence and head.first_check_id:

@@ -6,11 +6,13 @@ The ring holds every log that has duties, in the order of writer ID. Its rules:
 - A watched log is suspect once its head has stayed unchanged for ADOPTION_TIMEOUT_S, while the observer's own writes
   succeeded. SILENT_TIMEOUT_S suffices if others have found its writer silent too. A closed log that still has open
   checks is suspect at once.
-- The nearest live successor adopts it. Each live writer in between adds RANK_DELAY_S, so a further one steps in if the
-  nearer one cannot, and they rarely race. A race is safe, because an adoption is conditional on the head's revision.
+- A watcher adopts a suspect only after it has acquired that log's lease, and it holds one lease at a time. So a log is
+  replayed once, and logs that die together go to different watchers, the least busy first.
+- A lease ends with its adoption, or ADOPTION_LEASE_DURATION_S after a watcher first saw it. It only avoids duplicate
+  work: an adoption is safe because it is conditional on the head's revision.
 - A log gains or loses its duties only in a transaction that rewrites FENCE_KEY, so only then are all heads read.
 
-In the ring A, B, C, D, the writer C adopts B after 4 s, and D would after 5 s. If A died too, C adopts both.
+In the ring A, B, C, D, the writers A and B die. After 4 s, C and D race for A's lease. C wins, so D adopts B.
 """
 
 import bisect
@@ -23,10 +25,11 @@ from shardex.store.interface import Selector, Snapshot
 
 HEARTBEAT_INTERVAL_S = 1.0
 SILENT_TIMEOUT_S = 1.5 * HEARTBEAT_INTERVAL_S
-RANK_DELAY_S = 1.0
+ADOPTION_LEASE_DURATION_S = 4.0
 MAX_OBSERVATION_GAP_S = 2.5
 # A log waits for a second timeout only if this many successors died with it: 1 in 6,500 when a third of all die.
 WATCHED_WRITER_COUNT = 8
+RING_SELECTORS = Selector(layout.FENCE_KEY), Selector(layout.ADOPTION_LEASE_PREFIX, is_prefix=True)
 
 
 class WriterRing:
@@ -35,24 +38,24 @@ class WriterRing:
         self.is_first = False  # No running writer has a lower ID.
         self.silent_ids: set[str] = set()
         self._writer_id = writer_id
-        self._watched_ids: list[str] = []  # The nearest predecessor first.
+        self._watched_ids: list[str] = []  # The furthest predecessor first, because it has the fewest watchers left.
         self._fence_revision = -1
-        self._changed_at_s: dict[tuple[str, int], float] = {}  # When each (writer, head revision) was first seen.
+        self._changed_at_s: dict[tuple[str, int], float] = {}  # When each (writer ID, revision) was first seen.
         self._own_write_at_s = -math.inf
 
     def list_selectors(self) -> list[Selector]:
         """Return what `find_suspects` and `is_outdated` need."""
-        return [Selector(layout.FENCE_KEY), *(Selector(layout.HEAD_PREFIX + each) for each in self._watched_ids)]
+        return [*RING_SELECTORS, *(Selector(layout.HEAD_PREFIX + each) for each in self._watched_ids)]
 
     def is_outdated(self, snapshot: Snapshot) -> bool:
         return layout.get_revision(snapshot, layout.FENCE_KEY) != self._fence_revision
 
     def update_writers(self, snapshot: Snapshot) -> None:
-        """`snapshot` must hold FENCE_KEY and every head."""
+        """`snapshot` must hold RING_SELECTORS and every head."""
         heads = {key: head for key, head in decode_heads(snapshot).items() if key != self._writer_id}
         writer_ids = sorted(key for key, head in heads.items() if head.has_duties)
         index = bisect.bisect(writer_ids, self._writer_id)
-        self._watched_ids = (writer_ids[index:] + writer_ids[:index])[::-1][:WATCHED_WRITER_COUNT]
+        self._watched_ids = (writer_ids[index:] + writer_ids[:index])[-WATCHED_WRITER_COUNT:]
         self._fence_revision = layout.get_revision(snapshot, layout.FENCE_KEY)
         self.writer_count = 1 + sum(head.is_active for head in heads.values())
         self.is_first = not any(heads[each].is_active for each in writer_ids[:index])
@@ -70,14 +73,19 @@ class WriterRing:
     def find_suspects(self, snapshot: Snapshot, now_s: float) -> list[Suspect]:
         """Record the watched heads in `snapshot`, which was read at `now_s`, and return the writers to adopt."""
         previous_times_s, self._changed_at_s = self._changed_at_s, {}
-        suspects, rank = [], 0
+        suspects = []
+
+        def record_age_s(writer_id: str, revision: int) -> float:
+            self._changed_at_s[writer_id, revision] = previous_times_s.get((writer_id, revision), now_s)
+            return now_s - self._changed_at_s[writer_id, revision]
+
         for writer_id in self._watched_ids:
             head = layout.decode_entry(snapshot, layout.HEAD_PREFIX + writer_id, layout.Head)
-            key = writer_id, layout.get_revision(snapshot, layout.HEAD_PREFIX + writer_id)
-            changed_at_s = self._changed_at_s[key] = previous_times_s.get(key, now_s)
-            silence_s = now_s - changed_at_s
+            head_revision = layout.get_revision(snapshot, layout.HEAD_PREFIX + writer_id)
+            lease_revision = layout.get_revision(snapshot, layout.ADOPTION_LEASE_PREFIX + writer_id)
+            silence_s, lease_age_s = record_age_s(writer_id, head_revision), record_age_s(writer_id, lease_revision)
+            is_leased = lease_revision > head_revision and lease_age_s < ADOPTION_LEASE_DURATION_S
             timeout_s = SILENT_TIMEOUT_S if writer_id in self.silent_ids else ADOPTION_TIMEOUT_S
-            if head.has_duties and silence_s >= timeout_s * head.is_active + RANK_DELAY_S * rank:
-                suspects.append(Suspect(writer_id, head, key[1]))
-            rank += head.is_active and silence_s < min(timeout_s, MAX_OBSERVATION_GAP_S)
+            if head.has_duties and silence_s >= timeout_s * head.is_active and not is_leased:
+                suspects.append(Suspect(writer_id, head, head_revision, lease_revision))
         return suspects

@@ -17,7 +17,7 @@ from shardex.accounting.migration import migrate_ledger
 from shardex.accounting.payer_index import PayerIndex
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.repair import Repairer
-from shardex.accounting.settler import Settler
+from shardex.accounting.settler import HEARTBEAT_INTERVAL_S, Settler
 from shardex.registry.records import ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.store.interface import Store
@@ -80,6 +80,7 @@ class Settlement:
         await retry_until_available(self._migrate_ledger)
         await run_together(
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
+            run_periodically(self._settler.write_heartbeat, HEARTBEAT_INTERVAL_S),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
             run_periodically(self._compact_payer_index, COMPACTION_INTERVAL_S),
             run_periodically(self._dispute_payers.find_payers, ARCHIVE_INTERVAL_S),

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import logging
+import math
 import time
 from collections.abc import Mapping
 from typing import Any
@@ -24,10 +25,9 @@ from shardex.store.table import Table, Transaction
 
 logger = logging.getLogger(__name__)
 
-TAKEOVER_TIMEOUT_S = 3.0
-# With a backlog the leader's rounds are long, and a takeover would discard one.
-BACKLOG_TAKEOVER_TIMEOUT_S = 10.0
-BACKLOG_BATCH_COUNT = 1000
+TAKEOVER_TIMEOUT_S = 3.0  # Without a checkpoint or a heartbeat.
+STALL_TIMEOUT_S = 10.0  # Without a checkpoint.
+HEARTBEAT_INTERVAL_S = 0.5
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
 # After a rollback, no credit settles by age until nodes have had this long to return the lost convictions.
 ROLLBACK_SETTLEMENT_DELAY_S = 600.0
@@ -37,6 +37,12 @@ CHECKPOINT_BYTES_PER_S = 500_000
 MAX_PAUSE_S = 1.0
 MAX_REFUNDED_MEMBER_COUNT = 1000  # Per round.
 CONCURRENT_PARTITION_COUNT = 8
+_ROUND_SELECTORS = (
+    HEADS_SELECTOR,
+    Selector(layout.RECALL_PREFIX, is_prefix=True),
+    *map(Selector, (layout.SUMMARY_KEY, layout.SETTLER_HEARTBEAT_KEY, layout.ARCHIVE_KEY)),
+    *map(Selector, (layout.REVISION_OFFSET_KEY, ROLLBACK_KEY)),
+)
 
 
 class Settler:
@@ -71,7 +77,9 @@ class Settler:
         self._summary_revision = -1
         self._rollback_revision = 0  # Of ROLLBACK_KEY. After a rollback, `_summary_revision` can recur.
         self._aging_resumes_at_s = 0.0
-        self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
+        self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = self._heartbeat_seen_at_s = 0.0
+        self._heartbeat_revision = 0
+        self._round_started_at_s = math.inf  # Of the running round.
         self._unrefunded_member_ids: set[str] = set()
         self._payer_ids: list[str] = []  # Of the checkpoint that `_unrefunded_member_ids` is from.
         self._suspended_member_ids: set[str] = set()  # As of the last round.
@@ -91,6 +99,11 @@ class Settler:
         if self._state is not None:
             await self._standings.write_standings(self._get_checkpoint_conditions())
 
+    async def write_heartbeat(self) -> None:
+        """Tell the other settlers that a long round is running, so that they do not repeat it."""
+        if self.is_leader and get_monotonic_s() >= self._round_started_at_s + HEARTBEAT_INTERVAL_S:
+            await self._store.transact({}, {layout.SETTLER_HEARTBEAT_KEY: b""})
+
     async def _run_rounds(self) -> None:
         max_size_bytes = MAX_ROUND_SIZE_BYTES
         try:
@@ -105,17 +118,17 @@ class Settler:
                     logger.warning("repeating the round with max_size_bytes=%d: %s", max_size_bytes, error)
                 self.is_catching_up = True
         finally:
-            self.is_catching_up = False
+            self.is_catching_up, self._round_started_at_s = False, math.inf
 
     async def _run_round(self, max_size_bytes: int) -> bool:
         """Apply batches until they total `max_size_bytes`, and return whether any remain."""
-        roots = map(Selector, (layout.SUMMARY_KEY, layout.ARCHIVE_KEY, layout.REVISION_OFFSET_KEY, ROLLBACK_KEY))
-        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.RECALL_PREFIX, is_prefix=True), *roots)
+        snapshot = await self._store.read(*_ROUND_SELECTORS)
         await self._convictions.refresh()
         if self._suspended_member_ids:
             await self._suspensions.refresh()
         if not self._is_round_due(snapshot):
             return False
+        self._round_started_at_s = min(self._round_started_at_s, get_monotonic_s())
         # A round that fails leaves the state ahead of the checkpoint, so the next one loads it again.
         state, self._state = self._state or await self._load_state(), None
         size_bytes, state.min_ended_at_s = 0, time.time()
@@ -179,6 +192,10 @@ class Settler:
             self._aging_resumes_at_s = now_s + ROLLBACK_SETTLEMENT_DELAY_S
         if summary_revision != self._summary_revision:
             self._state, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
+        if (
+            heartbeat_revision := layout.get_revision(snapshot, layout.SETTLER_HEARTBEAT_KEY)
+        ) != self._heartbeat_revision:
+            self._heartbeat_revision, self._heartbeat_seen_at_s = heartbeat_revision, now_s
         self.is_leader = summary.settler_id in (self._settler_id, "")
         archive = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         self.unsettled_batch_count = sum(get_last_sequences(snapshot).values()) - sum(summary.sequences.values())
@@ -195,10 +212,9 @@ class Settler:
         if not has_work:
             self._idle_at_s = now_s
             return False
-        timeout_s = (
-            BACKLOG_TAKEOVER_TIMEOUT_S if self.unsettled_batch_count > BACKLOG_BATCH_COUNT else TAKEOVER_TIMEOUT_S
-        )
-        return self.is_leader or now_s >= max(self._idle_at_s, self._summary_changed_at_s) + timeout_s
+        stall_s = now_s - max(self._idle_at_s, self._summary_changed_at_s)
+        silence_s = min(stall_s, now_s - self._heartbeat_seen_at_s)
+        return self.is_leader or silence_s >= TAKEOVER_TIMEOUT_S or stall_s >= STALL_TIMEOUT_S
 
     async def _load_state(self) -> LedgerState:
         snapshot = await self._store.read(*CHECKPOINT_SELECTORS)

@@ -10,13 +10,22 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from shardex.accounting import layout
-from shardex.accounting.adoption import Adoption, AdoptionHook, Suspect, append_adoption, limit_checks, read_adoption
+from shardex.accounting.adoption import (
+    Adoption,
+    AdoptionHook,
+    Suspect,
+    acquire_lease,
+    append_adoption,
+    limit_checks,
+    read_adoption,
+    release_lease,
+)
 from shardex.accounting.allowances import Allowances, Reservation, WithdrawalPlan
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.migration import require_supported_format
 from shardex.accounting.overview import OVERVIEW_INTERVAL_S, OverviewBuilder, read_overview
-from shardex.accounting.ring import HEARTBEAT_INTERVAL_S, MAX_OBSERVATION_GAP_S, WriterRing
+from shardex.accounting.ring import HEARTBEAT_INTERVAL_S, MAX_OBSERVATION_GAP_S, RING_SELECTORS, WriterRing
 from shardex.accounting.seals import SealedRequestError, read_sealed_ids
 from shardex.accounting.standings import Standings
 from shardex.clock import get_monotonic_s, get_tick_delay_s
@@ -47,6 +56,7 @@ MAX_COOPERATIVE_COMMITS_PER_S = 512
 MAX_GROUP_COMMIT_INTERVAL_S = 0.5
 BACKGROUND_COMMIT_INTERVAL_S = 0.2  # For resolutions and counters, which nobody waits for.
 POLL_INTERVAL_S = 0.5
+ADOPTION_RETRY_DELAY_S = 2 * POLL_INTERVAL_S  # After a failure, so that another watcher acquires the lease first.
 CLOSE_TIMEOUT_S = 3.0
 FLUSH_TIMEOUT_S = 20.0  # For closing with queued records, which no other gateway can write.
 # The archiver keeps every batch from an open check onward, so an older check is written again. A stream's next record
@@ -586,7 +596,7 @@ class LedgerWriter:
         recalls.pop(self.writer_id, None)
         self._allowances.select_returns(sorted(set().union(*recalls.values())))
         if self._ring.is_outdated(snapshot):
-            snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.FENCE_KEY))
+            snapshot = await self._store.read(HEADS_SELECTOR, *RING_SELECTORS)
             self._ring.update_writers(snapshot)
         self._allowances.writer_count = self._ring.writer_count
         self._suspects = self._ring.find_suspects(snapshot, get_monotonic_s())
@@ -606,13 +616,20 @@ class LedgerWriter:
         self._suspicion.clear()
         await self._append_changes()  # It shows the ring any gap in this writer's own writes.
         for suspect in filter(self._may_adopt, self._suspects):
+            if (lease_revision := await acquire_lease(self._store, suspect)) is None:
+                continue
+            delay_s = 0.0
             try:
-                adoption = await read_adoption(self._store, suspect)
-            except VerificationError as error:  # Otherwise one corrupt log would end every gateway in turn.
+                await self._adopt_log(suspect)
+            except (UnavailableError, VerificationError) as error:  # A corrupt log must not end every gateway in turn.
                 logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
-                continue
-            if not self._may_adopt(suspect):
-                continue
+                delay_s = ADOPTION_RETRY_DELAY_S
+            await release_lease(self._store, suspect.writer_id, lease_revision)
+            await asyncio.sleep(delay_s)
+
+    async def _adopt_log(self, suspect: Suspect) -> None:
+        adoption = await read_adoption(self._store, suspect)
+        if self._may_adopt(suspect):
             self._is_adopting, self._adopting_incarnation_id = True, self._appender.head.incarnation_id
             try:
                 await self.prepare_adoption(adoption.oldest_checks)

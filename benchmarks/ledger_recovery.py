@@ -1,7 +1,7 @@
-"""The ledger's recovery from the loss of a site: python -m benchmarks.site_loss --help
+"""The ledger's recovery from the loss of a site: python -m benchmarks.ledger_recovery --help
 
-The co-op is that of `benchmarks.ledger_traffic`, on its virtual clock, so computing takes no time. Some gateways and
-the settlement leader stop together, and the store is unavailable for an election. The other gateways adopt the logs,
+The co-op is that of `benchmarks.ledger_traffic`, on its virtual clock, so computing takes no time. Some gateways, the
+settler and the archiver stop together, and the store is unavailable for an election. The other gateways adopt the logs,
 and close the lost streams, while their own load continues.
 """
 
@@ -28,6 +28,7 @@ from shardex.accounting.closes import Closes
 from shardex.accounting.history import History
 from shardex.ledger.closing import DeliveredAttempt, create_close
 from shardex.ledger.encoding import decode_value
+from shardex.ledger.pools import PoolTable
 from shardex.ledger.records import Disposition
 from shardex.testing.workloads import WORKLOADS
 
@@ -48,25 +49,35 @@ async def measure_time_until(is_done):
 
 
 async def measure_adoptions(memory, lost_writers, survivors):
-    adoption_counts = collections.Counter()
+    adoption_counts, append_adoption = collections.Counter(), adoption.append_adoption
     for writer in survivors:
         writer.prepare_adoption = lambda _: asyncio.sleep(CLAIM_DURATION_S)
-        writer._on_adopted = lambda _, writer=writer: adoption_counts.update([writer])
+
+    async def append_and_count(appender, prepared):
+        checks = await append_adoption(appender, prepared)
+        adoption_counts[appender] += bool(checks)
+        return checks
 
     def has_duties(writer):
         return decode_value(memory.entries[layout.HEAD_PREFIX + writer.writer_id].value, layout.Head).has_duties
 
-    with mock.patch.object(adoption, "replay_open_checks", wraps=adoption.replay_open_checks) as replay:
+    with (
+        mock.patch.object(adoption, "replay_open_checks", wraps=adoption.replay_open_checks) as replay,
+        mock.patch("shardex.accounting.writer.append_adoption", append_and_count),
+    ):
         waits = (measure_time_until(lambda writer=writer: not has_duties(writer)) for writer in lost_writers)
         times_s = await asyncio.gather(*waits)
         await asyncio.sleep(2)
     print(f"adopted {len(times_s)} logs: {format_times(times_s)}; replays: {replay.call_count}")
-    print(f"gateways by their number of adoptions: {sorted(collections.Counter(adoption_counts.values()).items())}")
+    print(f"most adoptions by one gateway: {max(adoption_counts.values())}")
 
 
-async def measure_resumption(memory, name, key):
-    revision = memory.revision
-    print(f"{name} resumed after {await measure_time_until(lambda: memory.entries[key].revision > revision):.1f} s")
+async def measure_resumption(memory, name, key, value_type):
+    def get_sequences():
+        return decode_value(memory.entries[key].value, value_type).sequences
+
+    sequences = get_sequences()
+    print(f"{name} resumed after {await measure_time_until(lambda: get_sequences() != sequences):.1f} s")
 
 
 async def measure_closes(cooperative, load, survivors):
@@ -119,8 +130,8 @@ async def measure_site_loss(options, cooperative):
     load, memory, survivors = Load(population, writers, lost_count), cooperative.memory, writers[lost_count:]
     tasks.append(asyncio.create_task(load.run(options.rate)))
     await asyncio.sleep(options.warmup_s)
-    leader = next(each for each in coordinators if each.settlement.get_metrics().settlement_leader)
-    assert all(task.cancel() for task in (leader.task, *tasks[:lost_count]))
+    busy = [each for each in coordinators if each.settlement._settler.is_leader or each.settlement._is_archiver]
+    assert all(task.cancel() for task in (*(each.task for each in busy), *tasks[:lost_count]))
     counters.clear()
     load.latencies_s.clear()
     started_at_s = time.time()
@@ -128,9 +139,9 @@ async def measure_site_loss(options, cooperative):
         measure_closes(cooperative, load, survivors),
         interrupt_store(clients, options.election_s, survivors, lost_count),
         measure_adoptions(memory, writers[:lost_count], survivors),
-        measure_resumption(memory, "settlement", layout.SUMMARY_KEY),
-        measure_resumption(memory, "the pool table", layout.POOL_TABLE_KEY),
-        measure_resumption(memory, "archiving", layout.ARCHIVE_KEY),
+        measure_resumption(memory, "settlement", layout.SUMMARY_KEY, layout.Summary),
+        measure_resumption(memory, "the pool table", layout.POOL_TABLE_KEY, PoolTable),
+        measure_resumption(memory, "archiving", layout.ARCHIVE_KEY, layout.ArchiveState),
         asyncio.sleep(options.duration_s),
     )
     print(f"longest commit of another stream: {max(load.latencies_s):.2f} s")
