@@ -247,12 +247,12 @@ class LedgerState:
             if disposition and not disposition.is_paid:
                 continue
             paid_count += 1
+            if request.final_revision:
+                self._raise_credit(member_id, attempt.ticket_id.hex(), request.final_revision, payer_id, credit)
+                continue
             if member.voided_revision is not None:
                 member.voided_credit += credit
                 payer.refunded_credit += credit
-                continue
-            if request.final_revision:
-                self._raise_credit(member_id, attempt.ticket_id.hex(), request.final_revision, payer_id, credit)
                 continue
             batch = member.get_open_settlement_batch(revision, ended_at_s, max_job_count)
             batch.credit += credit
@@ -282,10 +282,14 @@ class LedgerState:
         if member.can_change_credit(job_revision):
             member.find_settlement_batch(job_revision).credit += credit
             self.record_payment(member_id, job_revision, payer_id, credit)
-        elif job := member.held_jobs.get(ticket_id):
+        elif job_revision <= member.settled_revision and ticket_id not in member.held_jobs:
+            self.accounts[member_id].settled_credit += credit
+        elif member.voided_revision is None:
+            job = member.held_jobs[ticket_id]
             member.held_jobs[ticket_id] = replace(job, credit=job.credit + credit)
         else:
-            self.accounts[member_id].settled_credit += credit
+            member.voided_credit += credit
+            self.accounts[payer_id].refunded_credit += credit
 
     def _move_prior_credit(
         self, request: PackedRequest, attempt: PackedAttempt, job_index: int, member_id: str
