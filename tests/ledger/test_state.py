@@ -159,8 +159,8 @@ def test_pending_credit_of_a_medium_co_op_needs_few_settlement_batches(ledger, m
     assert member_count * len(ledger.member.settlement_batches) <= 5000
 
 
-@pytest.mark.parametrize("later_job_count", [0, 2 * SETTLEMENT_JOB_COUNT])
-def test_later_close_after_a_conviction_has_the_state_of_its_job(later_job_count):
+@pytest.mark.parametrize(("later_job_count", "expected"), [(1, (0, 5)), (2 * SETTLEMENT_JOB_COUNT, (5, 0))])
+def test_later_close_after_a_conviction_has_the_state_of_its_job(later_job_count, expected):
     ledger = Ledger()
     job, revision = ledger.add_jobs(1)
     ledger.add_jobs(later_job_count)
@@ -169,4 +169,4 @@ def test_later_close_after_a_conviction_has_the_state_of_its_job(later_job_count
     voided_credit, raised_job = ledger.member.voided_credit, replace(job, credit=6, prior_credit=1)
     ledger.apply_batch(Batch(requests=[RequestRecord("id", "requester", 0.0, [raised_job], final_revision=revision)]))
     added_credits = ledger.settle_member() - settled_credit, ledger.member.voided_credit - voided_credit
-    assert (added_credits, ledger.list_violations()) == ((5, 0) if later_job_count else (0, 5), [])
+    assert (added_credits, ledger.list_violations()) == (expected, [])
