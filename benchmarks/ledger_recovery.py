@@ -30,6 +30,7 @@ from shardex.ledger.closing import DeliveredAttempt, create_close
 from shardex.ledger.encoding import decode_value
 from shardex.ledger.pools import PoolTable
 from shardex.ledger.records import Disposition
+from shardex.store.interface import Selector
 from shardex.testing.workloads import WORKLOADS
 
 LATENCY_RANGE_S = 0.02, 0.06  # Each way. A call to etcd takes up to three round trips of 40 ms.
@@ -130,7 +131,10 @@ async def measure_site_loss(options, cooperative):
     load, memory, survivors = Load(population, writers, lost_count), cooperative.memory, writers[lost_count:]
     tasks.append(asyncio.create_task(load.run(options.rate)))
     await asyncio.sleep(options.warmup_s)
-    busy = [each for each in coordinators if each.settlement._settler.is_leader or each.settlement._is_archiver]
+    snapshot = await cooperative.store.read(Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY))
+    settler_id = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).settler_id
+    archiver_id = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState).archiver_id
+    busy = [each for index, each in enumerate(coordinators) if f"coordinator-{index}" in (settler_id, archiver_id)]
     assert all(task.cancel() for task in (*(each.task for each in busy), *tasks[:lost_count]))
     counters.clear()
     load.latencies_s.clear()
