@@ -117,3 +117,10 @@ async def test_holder_that_offers_no_block_is_reported_unless_most_do_not(regist
 
     steps = [(0, "bcd"), (59, "bcd"), (60, "d"), (120, "d"), (125, "abcd")]
     assert [find_failing_holders(*step) for step in steps] == [[], [], ["a"], [], []]
+
+
+async def test_suspect_is_reported_at_once_so_that_its_replacement_loads_before_the_verdict(registry):
+    directory = await create_directory(registry, dict.fromkeys("ab", HOLDER))
+    for is_suspected, expected_ids in ((True, ["a"]), (False, [])):
+        directory.get_member("a").is_suspected = is_suspected
+        assert directory.find_failing_holders() == expected_ids

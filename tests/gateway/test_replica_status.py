@@ -107,11 +107,12 @@ async def test_member_gets_no_job_while_its_conviction_is_computed(
     check = asyncio.create_task(plane.judges.judge_job(model, create_evidence(model, blocks, 2), has_reused_prefix))
     try:
         await wait_until(lambda: not plane.member.lag.has_room())
-        assert not check.done()
+        assert plane.member.is_suspected and not check.done()
     finally:
         may_finish.set()
     assert (await check).is_mismatch
     await wait_until(plane.member.lag.has_room)
+    assert not plane.member.is_suspected
 
 
 async def test_request_whose_check_fits_on_no_holder_is_refused(model, start_replicas):

@@ -91,12 +91,14 @@ class ReplicaStatus:
             self._limits_bytes, self._fitting_counts = limits_bytes, {}
 
     def _pause_suspects(self, directory: Directory) -> None:
-        """A conviction may take minutes, during which its member gets no job. A silent replica suspects nobody."""
+        """Until the verdict, a suspect gets no job, and placement replaces it. A silent replica suspects nobody."""
         suspect_ids = {member_id for status in self._prober.responses.values() for member_id in status.suspect_ids}
         for member_id in suspect_ids - self._suspect_ids:
             directory.get_member(member_id).lag.block_until_resolved(self)
+            directory.get_member(member_id).is_suspected = True
         for member_id in self._suspect_ids - suspect_ids:
             directory.get_member(member_id).lag.resolve_check(self)
+            directory.get_member(member_id).is_suspected = False
         self._suspect_ids = suspect_ids
 
 

@@ -111,7 +111,7 @@ class Directory:
             is_usable = member.chain_block is not None and not member.is_unresponsive
             member.failures.record_usability(is_usable or not is_holder, now_s)
             holder_count += is_holder
-            if is_holder and member.failures.is_failing(now_s):
+            if is_holder and (member.is_suspected or member.failures.is_failing(now_s)):
                 failing_ids.append(member_id)
         return failing_ids if 2 * len(failing_ids) <= holder_count else []
 

@@ -61,6 +61,7 @@ class MemberState:
         self.stake = StakeWindow()
         self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)
         self.is_convicted = False
+        self.is_suspected = False  # A replica is computing what will almost surely be its conviction.
         self.witnessed_until_s = 0.0  # Unix time.
         self.witnessed_job_count = 0  # The number of coming jobs that this gateway witnesses, and draws more often.
         self.is_disputed = False
