@@ -42,9 +42,9 @@ class Simulation:
     def replace_leader(self):
         self.planner = Planner(random.Random(0), self.now_s)
 
-    def add_members(self, count, memory_bytes=1000, is_outbound_only=False):
+    def add_members(self, count, memory_bytes=1000, **network):
         member_ids = [f"member-{len(self.records) + index}" for index in range(count)]
-        self.records |= dict.fromkeys(member_ids, MemberRecord(Capacity(memory_bytes, 1 << 40, 1, is_outbound_only)))
+        self.records |= dict.fromkeys(member_ids, MemberRecord(Capacity(memory_bytes, 1 << 40, 1, **network)))
         return member_ids
 
     def run_for(self, duration_s, step_s=2.0):
@@ -128,6 +128,17 @@ def test_each_block_gets_a_holder_that_accepts_connections():
     inbound_ids = simulation.add_members(4)
     simulation.run_for(10)
     assert len({simulation.records[member_id].block for member_id in inbound_ids}) == 4
+
+
+def test_members_that_arrive_one_by_one_spread_over_the_blocks_by_their_kind_of_router():
+    """Without regard to the kinds, block 0 would get every listening member, and block 1 every one that needs those."""
+    simulation, member_ids = Simulation([4], 0), []
+    for kind in [(False, False), (True, True), (True, False), (True, False)] * 3:
+        member_ids += simulation.add_members(1, is_outbound_only=kind[0], needs_listening_peer=kind[1])
+        simulation.run_for(2)
+    for offset in (0, 1):
+        assert len({simulation.records[member_id].block for member_id in member_ids[offset::4]}) == 3
+    assert (set(simulation.count_holders().values()), simulation.move_count) == ({3}, 0)
 
 
 def test_member_gets_only_a_block_that_fits():

@@ -1,9 +1,12 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.member import assignment
 from shardex.node.messages import Assignment, SchedulerAssignment
+from shardex.node.reachability import Reachability, Route
 from shardex.registry.records import BlockId, Capacity, Epoch
 from shardex.transport.messages import NodeAddress
 from tests.support import wait_until
@@ -77,3 +80,19 @@ async def test_member_evicts_only_once_its_assigned_block_is_in_use(monkeypatch)
     follower.loaded_blocks.add(block)
     await follower.evict_idle_shards()
     follower._node.cache.evict_for_free_space.assert_called_once()
+
+
+@pytest.mark.parametrize(("traversable_flags", "expected"), [([True], False), ([False], True), ([False, True], False)])
+async def test_first_report_waits_to_say_whether_the_router_defeats_a_rendezvous(
+    monkeypatch, traversable_flags, expected
+):
+    monkeypatch.setattr(assignment, "measure_capacity", lambda _: Capacity(1, 1, is_outbound_only=True))
+    node = mock.MagicMock(call_coordinator=mock.AsyncMock(side_effect=UnavailableError("no coordinator answers")))
+    node.reachability = reachability = Reachability(mock.Mock())
+    task = asyncio.create_task(assignment.AssignmentFollower(node, mock.Mock()).run())
+    await asyncio.sleep(0.01)
+    for ip_version, is_traversable in zip((4, 6), traversable_flags, strict=False):
+        await reachability._report_route(ip_version, Route("host", "host", is_traversable), {})
+    await wait_until(lambda: node.call_coordinator.called, 2)
+    task.cancel()
+    assert node.call_coordinator.call_args_list[0].args[0].capacity.needs_listening_peer == expected

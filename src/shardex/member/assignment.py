@@ -35,6 +35,7 @@ REPORT_INTERVAL_S = 30.0
 UNADMITTED_REPORT_INTERVAL_S = 5.0
 FAULT_POLL_INTERVAL_S = 1.0
 EVICTION_INTERVAL_S = 5.0
+ROUTE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 60.0
 
@@ -67,6 +68,7 @@ class AssignmentFollower:
     async def run(self) -> NoReturn:
         for connection in self._node.endpoint.connections:
             self._handle_connect(connection)
+        await self._classify_router()
         try:
             while True:
                 self._must_report.clear()
@@ -89,6 +91,13 @@ class AssignmentFollower:
         """After a restart, the assigned block's shards look idle until it has been loaded."""
         if self._has_assignment and self.assignment.block in (None, *self.loaded_blocks):
             await asyncio.to_thread(self._node.cache.evict_for_free_space)
+
+    async def _classify_router(self) -> None:
+        """The first report decides the member's block, so it waits for the few round trips of the first survey."""
+        if self._capacity.is_outbound_only and self._node.config.nat_traversal:
+            await wait_for_event(self._node.reachability.has_route, ROUTE_TIMEOUT_S)
+            is_traversable = any(route.is_traversable for route in self._node.reachability.routes.values())
+            self._capacity = replace(self._capacity, needs_listening_peer=not is_traversable)
 
     def _find_faults(self) -> MemberFaults:
         block = self.assignment.block

@@ -49,6 +49,7 @@ class Reachability:
         self.routes: dict[int, Route] = {}  # By IP version.
         self.ports: Ports | None = None  # None while the node does not listen.
         self.has_surveyed = asyncio.Event()  # Set after each survey of IPv4; the waiter clears it.
+        self.has_route = asyncio.Event()  # Stays set from the first route on.
         self.handle_address_change: Callable[[str], None] = lambda _: None  # Gets the previous public host.
         self._endpoint = endpoint
         self._is_stale = {4: asyncio.Event(), 6: asyncio.Event()}
@@ -124,6 +125,7 @@ class Reachability:
         if route != self.routes.get(ip_version):
             logger.info("IPv%d: %s", ip_version, route)
         self.routes[ip_version] = route
+        self.has_route.set()
         listen_port = route.verified_ports.listen_port if route.verified_ports else 0
         reports = {
             service: ReportRoute(each, route.is_traversable, listen_port) for service, each in observations.items()

@@ -26,6 +26,7 @@ class Capacity(Struct, frozen=True, gc=False):
     is_outbound_only: bool = False
     max_job_memory_bytes: Annotated[int, Meta(ge=1)] | None = None
     max_spool_bytes: Annotated[int, Meta(ge=0)] = sys.maxsize
+    needs_listening_peer: bool = False  # Its router defeats a rendezvous, so it links only by dialling.
 
 
 class MemberRecord(Struct, frozen=True, gc=False):

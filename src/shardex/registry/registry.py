@@ -47,9 +47,9 @@ ROLLBACK_POLL_INTERVAL_S = 1.0
 _SETTINGS_KEY = "current"
 # Every gateway receives every change of a member's row, most of which is field names and repeated manifest IDs.
 _MEMBER_DICTIONARY = (
-    b"\xa8capacity\x86\xacmemory_bytes\xaadisk_bytes\xaacore_count\x01\xb0is_outbound_only\xc2"
-    b"\xb4max_job_memory_bytes\xc0\xafmax_spool_bytes\xcf\x7f\xff\xff\xff\xff\xff\xff\xff\xacpartition_id"
-    b"\xa5block\x92\xd9\x40\xadscreen_blocks\xafadmitted_blocks\xa9is_online\xc3"
+    b"\xa8capacity\x87\xacmemory_bytes\xaadisk_bytes\xaacore_count\x01\xb0is_outbound_only\xc2"
+    b"\xb4max_job_memory_bytes\xc0\xafmax_spool_bytes\xcf\x7f\xff\xff\xff\xff\xff\xff\xff\xb4needs_listening_peer\xc2"
+    b"\xacpartition_id\xa5block\x92\xd9\x40\xadscreen_blocks\xafadmitted_blocks\xa9is_online\xc3"
 )
 
 

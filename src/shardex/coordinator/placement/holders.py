@@ -62,23 +62,34 @@ def divide_slots(slots: list[Slot], partitions: Mapping[str, PartitionRecord]) -
 
 
 def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
-    """Give each online member without a block the slot of highest priority that fits it."""
+    """Give each online member without a block the slot of highest priority that fits it.
+
+    Among one model's equal slots, it gets the one with the fewest holders behind its kind of router. Members that
+    link only by dialling then find enough listening ones in the adjacent blocks.
+    """
     free_members = [member for member in members if member.record.is_online and not member.record.block]
     if not free_members:
         return
     heap = [(slot.compute_priority(), slot) for slot in slots]
     heapq.heapify(heap)
     costs = {slot.cost for slot in slots}
+    counts = collections.Counter((slot, holder.network_kind) for slot in slots for holder in slot.holders)
     # Members that accept connections come first, so that each block's first holder can be dialled.
-    for member in sorted(free_members, key=lambda member: member.record.capacity.is_outbound_only):
+    for member in sorted(free_members, key=lambda member: member.network_kind):
         if not any(member.can_hold(cost) for cost in costs):
             continue
-        popped_slots = [heapq.heappop(heap)[1]]
-        while not member.can_hold(popped_slots[-1].cost):
-            popped_slots.append(heapq.heappop(heap)[1])
-        popped_slots[-1].add_holder(member)
-        for slot in popped_slots:
-            heapq.heappush(heap, (slot.compute_priority(), slot))
+        popped = [heapq.heappop(heap)]
+        while not member.can_hold(popped[-1][1].cost):
+            popped.append(heapq.heappop(heap))
+        priority, first = popped[-1]
+        while heap and heap[0][0][:2] == priority[:2] and heap[0][1].block.manifest_id == first.block.manifest_id:
+            popped.append(heapq.heappop(heap))
+        kind = member.network_kind
+        selected = min((slot for _, slot in popped if member.can_hold(slot.cost)), key=lambda each: counts[each, kind])
+        selected.add_holder(member)
+        counts[selected, kind] += 1
+        for priority, slot in popped:
+            heapq.heappush(heap, (slot.compute_priority() if slot is selected else priority, slot))
 
 
 def assign_stalled_members(slots: list[Slot], members: list[Member]) -> None:

@@ -76,6 +76,11 @@ class Member:
     def core_count(self) -> int:
         return min(self.record.capacity.core_count, MAX_CREDITED_CORE_COUNT)
 
+    @property
+    def network_kind(self) -> tuple[bool, bool]:
+        """In ascending order: listening members, those that need a listening peer, and traversable ones."""
+        return self.record.capacity.is_outbound_only, not self.record.capacity.needs_listening_peer
+
     def can_hold(self, *costs: BlockCost) -> bool:
         memory_bytes = disk_bytes = 0
         for cost in costs:
