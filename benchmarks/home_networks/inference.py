@@ -31,6 +31,7 @@ from benchmarks.home_networks.topology import (
 
 BLOCK_COUNT = 4
 CONCURRENCY = 4
+MAX_EXTENSION_FACTOR = 3
 ROUTER_OUTAGE_S = 3.0
 
 
@@ -59,11 +60,14 @@ def read_edge_counts(cooperative: Cooperative) -> tuple[float, float]:
     return cooperative.read_metric("direct_edges_total"), cooperative.read_metric("relayed_edges_total")
 
 
-def measure_streams(cooperative: Cooperative, request_count: int) -> dict[str, Any]:
-    prompts = [random.choices(range(3, 1000), k=24) for _ in range(request_count)]
-    before = read_edge_counts(cooperative)
+def measure_streams(cooperative: Cooperative, request_count: int, member_count: int) -> dict[str, Any]:
+    """An idle scheduler starts at a random chain, so streams come in bursts, until every member has had a job."""
+    before, streams, earning_ids = read_edge_counts(cooperative), [], set()
     with ThreadPoolExecutor(CONCURRENCY) as executor:
-        streams = list(executor.map(lambda prompt: read_stream(cooperative, prompt, 16), prompts))
+        while len(streams) < request_count * (1 if len(earning_ids) == member_count else MAX_EXTENSION_FACTOR):
+            prompts = [random.choices(range(3, 1000), k=24) for _ in range(CONCURRENCY)]
+            streams += executor.map(lambda prompt: read_stream(cooperative, prompt, 16), prompts)
+            earning_ids = {member_id for stream in streams for member_id in stream.member_ids}
     direct_count, relayed_count = (now - then for now, then in zip(read_edge_counts(cooperative), before, strict=True))
     intervals_s = collections.defaultdict(list)  # By first member. A fast chain would otherwise count more often.
     for stream in streams:
@@ -71,7 +75,7 @@ def measure_streams(cooperative: Cooperative, request_count: int) -> dict[str, A
     return {
         "token_ms": round(1000 * statistics.mean(map(statistics.mean, intervals_s.values())), 1),
         "direct_share": round(direct_count / (direct_count + relayed_count), 3),
-        "earning_member_count": len({member_id for stream in streams for member_id in stream.member_ids}),
+        "earning_member_count": len(earning_ids),
     }
 
 
@@ -140,7 +144,7 @@ def main() -> None:
         cooperative.start_members(sites, *(f"--set={each}" for each in arguments.set))
         wait_until(lambda: all(cooperative.read_member_status(site)["state"] == "active" for site in sites))
         time.sleep(3)  # A status is saved every 2 s, and links take less.
-        report = measure_streams(cooperative, arguments.requests)
+        report = measure_streams(cooperative, arguments.requests, len(sites))
         sites_by_block = [[] for _ in range(BLOCK_COUNT)]
         for site in sites:
             sites_by_block[int(cooperative.read_member_status(site)["block"].split()[0])].append(site)

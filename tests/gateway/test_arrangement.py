@@ -11,7 +11,7 @@ from shardex.gateway.scheduler.routing.arrangement import Arrangement
 @pytest.mark.parametrize("seed", range(20))
 def test_chains_cover_every_healthy_holder_and_change_only_where_one_comes_or_goes(seed):
     generator, member_ids = random.Random(seed), itertools.count()
-    arrangement = Arrangement(lambda *_: True, generator)
+    arrangement = Arrangement(lambda *_: 0, generator)
     holders = [[next(member_ids) for _ in range(3)] for _ in range(5)]
     previous_indices = {}
     for _ in range(200):
@@ -40,7 +40,7 @@ def test_chains_cover_every_healthy_holder_and_change_only_where_one_comes_or_go
 def test_order_of_arrival_does_not_decide_the_neighbours():
     neighbour_ids = set()
     for seed in range(30):
-        arrangement = Arrangement(lambda *_: True, random.Random(seed))
+        arrangement = Arrangement(lambda *_: 0, random.Random(seed))
         arrangement.set_holders(["abc", "def"])
         neighbour_ids.add(dict(arrangement.list_chains("abcdef"))["a"])
     assert neighbour_ids == set("def")
@@ -49,6 +49,6 @@ def test_order_of_arrival_does_not_decide_the_neighbours():
 def test_two_unlinkable_edges_become_one():
     """Only members of the same kind, which is their first letter, and not of kind r, can link."""
     for seed in range(10):
-        arrangement = Arrangement(lambda first, second: first[0] == second[0] != "r", random.Random(seed))
+        arrangement = Arrangement(lambda first, second: not first[0] == second[0] != "r", random.Random(seed))
         arrangement.set_holders(holders := [["p1", "r1"], ["p2", "r2"]])
         assert ["p1", "p2"] in arrangement.list_chains(set(itertools.chain(*holders)))

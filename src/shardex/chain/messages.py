@@ -12,6 +12,7 @@ from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.transport.messages import Message, NodeAddress, Request
 
 MAX_LINK_COUNT = 24
+NEAR_ROUND_TRIP_S = 0.06  # Above that of two home links in one country, and below that across an ocean.
 MAX_LOADED_BLOCK_COUNT = 256
 
 Count = Annotated[int, Meta(ge=0, le=1 << 31)]
@@ -141,6 +142,8 @@ class MemberStatus(Message):
     linked_member_ids: Annotated[list[HexId], Meta(max_length=MAX_LINK_COUNT)]
     max_job_size: JobSize
     has_other_scheduler: bool = False  # It then offers no block. The gateway may not know of the move yet.
+    # Those of `linked_member_ids` whose shortest round trip is under NEAR_ROUND_TRIP_S.
+    near_member_ids: Annotated[tuple[HexId, ...], Meta(max_length=MAX_LINK_COUNT)] = ()
 
 
 class OpenLink(Message):

@@ -5,7 +5,7 @@ import logging
 import socket
 from collections.abc import Awaitable, Callable
 
-from shardex.chain.messages import MAX_LINK_COUNT, AcceptLink, OpenLink
+from shardex.chain.messages import MAX_LINK_COUNT, NEAR_ROUND_TRIP_S, AcceptLink, OpenLink
 from shardex.errors import OverloadedError, ShardexError
 from shardex.tasks import start_task
 from shardex.transport.addresses import get_ip_version
@@ -45,6 +45,9 @@ class Links:
         endpoint.on_message(OpenIntroducedLink, self._handle_introduction, Role.GATEWAY)
         traversal.on_socket(Role.GATEWAY, self._accept_socket)
         endpoint.on_request(AcceptLink, self._accept_link, Role.MEMBER)
+
+    def list_near_ids(self) -> tuple[str, ...]:
+        return tuple(key for key, each in self.connections.items() if each.read_min_round_trip_s() < NEAR_ROUND_TRIP_S)
 
     def close_stale_links(self, previous_host: str) -> None:
         """After this member's public address has changed, its peers' routers drop the packets without a reset."""

@@ -251,7 +251,8 @@ class Worker:
         has_moved = gateway_id != self._runner.scheduler_id
         loaded_blocks = [] if has_moved or self._is_draining or self._is_spool_full else list(self._blocks)
         max_job_size = JobSize(self._runner.get_memory_limit_bytes(), self._node.config.max_spool_bytes)
-        return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections), max_job_size, has_moved)
+        linked_ids, near_ids = list(self._links.connections), self._links.list_near_ids()
+        return MemberStatus(self._node.address, loaded_blocks, linked_ids, max_job_size, has_moved, near_ids)
 
     def _send_status(self) -> None:
         for gateway_id, session in self._sessions.items():

@@ -4,6 +4,7 @@
 - A holder keeps its chain while it holds its block, so that links last and streams stay in one batch.
 - A chain whose entry is empty or unhealthy shares the next chain's holder. So any holder of every block makes a chain.
 - New holders are placed at random, so none can choose its neighbours.
+- Two chains exchange their tails wherever that lowers the cost of an edge. Their other edges are unchanged.
 
 With the holders [a, b], [c] and [d, e], the chains are (a, c, d) and (b, c, e). Without d, the first is (a, c, e).
 """
@@ -16,8 +17,9 @@ MemberT = TypeVar("MemberT", bound=Hashable)
 
 
 class Arrangement(Generic[MemberT]):
-    def __init__(self, can_link: Callable[[MemberT, MemberT], bool], generator: random.Random) -> None:
-        self._can_link = can_link
+    def __init__(self, get_edge_cost: Callable[[MemberT, MemberT], int], generator: random.Random) -> None:
+        """`get_edge_cost` takes a sender and a receiver, and returns 0 for an edge that cannot be improved."""
+        self._get_edge_cost = get_edge_cost
         self._generator = generator
         self._columns: list[list[MemberT | None]] = []  # By block index and chain index.
 
@@ -26,7 +28,7 @@ class Arrangement(Generic[MemberT]):
         columns = self._columns or [[] for _ in holders_by_block]
         self._columns = [self._fill_column(*each, chain_count) for each in zip(columns, holders_by_block, strict=True)]
         for edge_index in range(1, len(columns)):
-            self._separate_unlinkable(edge_index)
+            self._exchange_tails(edge_index)
 
     def list_chains(self, healthy_members: Container[MemberT]) -> list[list[MemberT | None]]:
         """Return each chain's members by block index, with None for a block that has no healthy holder."""
@@ -50,17 +52,20 @@ class Arrangement(Generic[MemberT]):
             kept[index] = holder
         return kept
 
-    def _separate_unlinkable(self, edge_index: int) -> None:
-        """Exchange the tails of two chains wherever that makes more edges direct. Their other edges are unchanged."""
+    def _exchange_tails(self, edge_index: int) -> None:
         senders, receivers = self._columns[edge_index - 1 : edge_index + 1]
 
-        def is_direct(sender_index: int, receiver_index: int) -> bool:
+        def get_cost(sender_index: int, receiver_index: int) -> int:
             sender, receiver = senders[sender_index], receivers[receiver_index]
-            return sender is None or receiver is None or self._can_link(sender, receiver)
+            return 0 if sender is None or receiver is None else self._get_edge_cost(sender, receiver)
 
         indices = range(len(senders))
-        for index in (index for index in indices if not is_direct(index, index)):
-            gains = [is_direct(index, other) + is_direct(other, index) - is_direct(other, other) for other in indices]
+        for index in indices:
+            if not (cost := get_cost(index, index)):
+                continue
+            gains = [
+                cost + get_cost(other, other) - get_cost(index, other) - get_cost(other, index) for other in indices
+            ]
             if (max_gain := max(gains)) > 0:
                 other = self._generator.choice([other for other in indices if gains[other] == max_gain])
                 for column in self._columns[edge_index:]:

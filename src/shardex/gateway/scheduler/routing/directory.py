@@ -184,7 +184,7 @@ class Directory:
 
     def _apply_status(self, member: MemberState, status: MemberStatus) -> None:
         member.address = restrict_address(status.address, member.connection) if member.connection else None
-        member.linked_ids = frozenset(status.linked_member_ids)
+        member.linked_ids, member.near_ids = frozenset(status.linked_member_ids), frozenset(status.near_member_ids)
         member.max_job_size = status.max_job_size
         if status.has_other_scheduler and member.chain_block:
             self._moved_at_s[member.chain_block] = get_monotonic_s()

@@ -54,6 +54,7 @@ class MemberState:
         self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
         self.partition_id = ""  # Empty unless this scheduler owns the member.
         self.linked_ids: frozenset[str] = frozenset()
+        self.near_ids: frozenset[str] = frozenset()  # Those of `linked_ids` that it reports as near.
         self.load = MemberLoad()
         self.delays = PingDelays()
         self.failures = FailureHistory()

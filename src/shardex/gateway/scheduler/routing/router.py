@@ -21,6 +21,7 @@ from shardex.gateway.scheduler.routing.arrangement import Arrangement
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.links import LinkRequests, is_linked
 from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.routing.regions import Regions
 from shardex.gateway.scheduler.routing.speed import CANDIDATE_COUNT, draw_candidate_index
 
 MAINTENANCE_INTERVAL_S = 0.25
@@ -30,6 +31,7 @@ MAX_ROTATION_DURATION_S = 480.0  # In this time, each of a model's chains has a 
 
 # A return to the holder adds a route, whose frames cost the same however few streams it has.
 MIN_STANDBY_DURATION_S = 20.0
+_RELAYED_EDGE_COST = 4  # A direct edge between regions costs 1, so no exchange gives up a direct edge for distance.
 
 _MemberFilter = Callable[[MemberState], bool]
 _Chain = list[MemberState | None]  # By block index; None if the block has no healthy holder.
@@ -55,7 +57,13 @@ class RoutedJob(NamedTuple):
 
 class _ModelChains:
     def __init__(self, links: LinkRequests, generator: random.Random) -> None:
-        self.arrangement = Arrangement(links.can_link, generator)
+        self.regions = regions = Regions(generator)
+
+        def get_edge_cost(sender: MemberState, receiver: MemberState) -> int:
+            is_direct = links.can_link(sender, receiver)
+            return int(not regions.is_same_region(sender, receiver)) if is_direct else _RELAYED_EDGE_COST
+
+        self.arrangement = Arrangement(get_edge_cost, generator)
         self.holders: list[list[MemberState]] = []  # By block index, as they were arranged.
         self.healthy_holders: set[MemberState] = set()
         self.chains: list[_Chain] = []
@@ -108,7 +116,10 @@ class Router:
                 model.holders = []  # Arrange them again, since other pairs may now be able to link.
         for manifest_id, block_count in block_counts.items():
             model = self._update_chains(manifest_id, block_count)
-            for chain in model.chains:
+            if model.regions.record_measurements():
+                model.holders = []
+                self._update_chains(manifest_id, block_count)
+            for chain in (*model.chains, *model.regions.unmeasured_pairs):
                 for sender, receiver in itertools.pairwise(chain):
                     if sender and receiver and not is_linked(sender, receiver):
                         self._links.request_link(sender, receiver, self._now_s)
@@ -209,6 +220,7 @@ class Router:
         healthy_holders = {member for column in holders for member in column if member.is_healthy(self._now_s)}
         if holders != model.holders:
             model.holders = list(map(list, holders))
+            model.regions.set_holders(itertools.chain(*holders))
             model.arrangement.set_holders(holders)
         elif healthy_holders == model.healthy_holders:
             return model
