@@ -14,6 +14,7 @@ import aiohttp
 import pytest
 
 from shardex.cluster.description import CLUSTER_FILE_NAME, ClusterDescription, read_cluster_file
+from shardex.coordinator.placement.rosters import RosterPublisher
 
 COMMAND = [sys.executable, "-m", "shardex"]
 
@@ -79,3 +80,10 @@ def run_up_command(data_directory, *arguments):
 def skip_missing_dependency(reason):
     """CI installs every dependency, so there a missing one is a failure."""
     (pytest.fail if os.environ.get("REQUIRE_TEST_DEPENDENCIES") else pytest.skip)(reason)
+
+
+async def publish_rosters(registry):
+    """Do what the placement leader would after a write to members' rows, and refresh `registry`."""
+    await registry.refresh()
+    await RosterPublisher(registry, dict).publish_changes({})
+    await registry.refresh()

@@ -82,6 +82,7 @@ async def test_query_of_a_large_cooperative_reads_its_own_rows_and_sees_every_ac
     await gateway.commit_request([create_job("member-0")])
     assert (await cooperative.reader.get_balance("member-0")).pending_credit == 6020
     await gateway.commit_request([create_job("member-1")])
+    assert (await cooperative.reader.get_balance("member-1")).pending_credit == 20
     assert (await cooperative.reader.get_audit_totals()).job_count == member_count + 602
     await cooperative.convictions.put("member-0", "reason")
     assert (await cooperative.reader.get_balance("member-0")).pending_credit == 0
@@ -90,7 +91,8 @@ async def test_query_of_a_large_cooperative_reads_its_own_rows_and_sees_every_ac
     assert (await cooperative.reader.list_members())["member-1"].pending_credit == 30
     coordinator.task.cancel()
     await gateway.commit_request([create_job("member-1")])
-    audits, credit = await cooperative.reader.get_recent_totals()  # Only this query does not wait.
+    audits, credit = await cooperative.reader.get_recent_totals()  # Only the totals do not wait.
+    assert await cooperative.reader.get_audit_totals() == audits
     assert (audits.job_count, credit.pending_credit) == (member_count + 603, 10 * (member_count + 1))
     assert credit.settled_credit + credit.voided_credit == 6020
     with pytest.raises(UnavailableError, match="is a coordinator running"):

@@ -46,7 +46,7 @@ from shardex.trust.api_certificates import ApiAuthority
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
 from shardex.trust.state import TrustState
-from tests.support import wait_until
+from tests.support import publish_rosters, wait_until
 
 MODEL_NAME = "standin-0"
 MEMBER_ID = "ab" * 32
@@ -181,7 +181,7 @@ async def register_partition(registry, manifest, scheduler_id, chain_count=1):
         block = BlockId(manifest.manifest_id, index // chain_count)
         record = MemberRecord(Capacity(1 << 30, 1 << 30), scheduler_id, block, (), (block,))
         await registry.members.put(f"{scheduler_id}-{index}", record)
-    await registry.refresh()
+    await publish_rosters(registry)
 
 
 async def register_absent_scheduler(registry, manifest, api_url):

@@ -36,7 +36,7 @@ from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PartitionRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
-from tests.support import run_shardex, wait_until
+from tests.support import publish_rosters, run_shardex, wait_until
 from tests.virtual_time import run_in_virtual_time
 
 CAPACITY = Capacity(1 << 30, 1 << 30)
@@ -277,11 +277,11 @@ async def test_coverage_omits_suspended_members(plane, create_manifest):
     block = BlockId(manifest.manifest_id, 0)
     await plane.stop_node("coordinator-0")
     async with plane.operator.open_registry() as registry:
-        coverage = Coverage(registry)
+        coverage, registry.get_manifest = Coverage(registry), lambda _: manifest
         await registry.partitions.put("partition", PartitionRecord(manifest.manifest_id, "gateway"))
         await registry.members.put("member", MemberRecord(CAPACITY, "partition", block, admitted_blocks=(block,)))
         for expected_count in (1, 0):
-            await registry.refresh()
+            await publish_rosters(registry)
             assert coverage.count_holders(manifest)[0] == expected_count
             await registry.suspensions.put("member", SuspensionRecord(0, frozenset({"ticket/0"})))
 

@@ -21,7 +21,15 @@ from shardex.registry.registry import Registry
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.coordinator.test_members import CAPACITY, create_manifest, publish_manifest  # noqa: F401
-from tests.support import wait_until
+from tests.support import publish_rosters, wait_until
+
+
+async def start_node_with_all_members(plane):
+    """It is a gateway's, so that it runs no coordinator's services, but has a coordinator's mirrors."""
+    node = await plane.start_node("gateway", Role.GATEWAY)
+    node.registry = Registry(node.store)
+    await node.registry.refresh()
+    return node
 
 
 @pytest.mark.parametrize("cause", ["last_request", "stopped_gateway", "revocation"])
@@ -32,7 +40,7 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(
     monkeypatch,
 ):
     await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
-    node = await plane.start_node("gateway", Role.GATEWAY)
+    node = await start_node_with_all_members(plane)
     await plane.stop_node("coordinator-0")
     registry, uses, block = node.registry, open_use_table(node.store), BlockId(manifest.manifest_id, 0)
     placement = PlacementService(node, leases.LeaseService(node.endpoint, registry, node.identity), None)
@@ -78,7 +86,7 @@ async def republished(plane, create_manifest):  # noqa: F811
     versions = [sign_manifest(replace(content, credit_per_token=price), identity) for price in (1, 2, 3)]
     for manifest in versions[:2]:
         await publish_manifest(plane, manifest)
-    return await plane.start_node("gateway", Role.GATEWAY), versions
+    return await start_node_with_all_members(plane), versions
 
 
 async def test_revoking_the_new_version_keeps_the_previous_one(plane, republished):
@@ -137,6 +145,7 @@ async def test_third_version_replaces_the_one_that_does_not_answer(plane, republ
         block = BlockId(second.manifest_id, index)
         await node.registry.members.put(str(index), MemberRecord(CAPACITY, "partition", block, (), (block,)))
     await node.registry.partitions.put("partition", PartitionRecord(second.manifest_id, node.node_id))
+    await publish_rosters(node.registry)
     service = catalog.CatalogService(mock.Mock(), node.registry)
     connection, request = mock.Mock(peer_id=third.content.signer_id), PublishManifest(third.signed, Command(""))
     assert await service._publish_manifest(connection, request) == (second if holder_count == 4 else first).manifest_id

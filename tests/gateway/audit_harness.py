@@ -22,6 +22,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.chain.ticket import Ticket
+from shardex.coordinator.placement.rosters import RosterPublisher
 from shardex.errors import NotFoundError, RevokedError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.auditing import auditor, claims
@@ -67,7 +68,7 @@ class Gateway:
     def __init__(self, harness, gateway_id, is_successor):
         self.harness, self.gateway_id, self.is_successor = harness, gateway_id, is_successor
         self.store = harness.cooperative.create_client()
-        self.registry = Registry(self.store)
+        self.registry = Registry(self.store, gateway_id=gateway_id)
         self.registry.get_manifest = lambda _: harness.model.manifest
         trust = mock.Mock(is_convicted=lambda _: False, is_revoked=lambda _: harness.is_revoked)
         node = SimpleNamespace(
@@ -212,6 +213,10 @@ class Harness:
         archive = cooperative.create_archive_client()
         settlement = Settlement(cooperative.store, registry.convictions, registry.suspensions, archive, "node", 10**6)
         cooperative.nodes.append(SimpleNamespace(task=asyncio.create_task(settlement.run())))
+        self.placement_registry = Registry(cooperative.store)
+        self.rosters, self.placement_fence = RosterPublisher(self.placement_registry, lambda: self.placement_fence), {}
+        placement = run_together(self.placement_registry.run(), self.rosters.run())
+        cooperative.nodes.append(SimpleNamespace(task=asyncio.create_task(placement)))
 
     async def start_gateway(self, gateway_id="gateway", is_successor=True):
         if not self.gateways:
@@ -219,6 +224,7 @@ class Harness:
                 {each: MemberRecord(Capacity(0, 0), partition_id=each) for each in MEMBER_IDS}
             )
             await self.registry.partitions.write(dict.fromkeys(MEMBER_IDS, PartitionRecord("", gateway_id)))
+            await asyncio.sleep(1)  # Placement publishes the roster.
         gateway = self.gateways[gateway_id] = Gateway(self, gateway_id, is_successor)
         for other in self.gateways.values():
             if other is not gateway:

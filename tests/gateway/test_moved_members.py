@@ -280,3 +280,16 @@ async def test_replica_judges_the_job_unless_eight_screeners_are_present(harness
         asked_index = [member.member_id for member in pool].index(member_ids[0])
         await run_screened_request(gateway)
     assert (asked_ids, harness.judged_jobs) == ([], [("b", 10)] * 3)
+
+
+@simulate
+async def test_member_that_left_an_outdated_roster_is_not_blamed(harness, gateway):
+    other = await harness.start_gateway("other")
+    await harness.registry.partitions.put("other", PartitionRecord("", "other"))
+    await asyncio.sleep(ONLINE_MEMBER_ARRIVAL_TIMEOUT_S)
+    request, harness.placement_fence = await gateway.open_request(), None  # The placement leader is lost.
+    await harness.registry.members.write(dict.fromkeys(MEMBER_IDS, MemberRecord(Capacity(0, 0), "other")))
+    other.connect_members(MEMBER_IDS)
+    await request.commit_record(10, "b")
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    assert is_owner(gateway) and harness.judged_jobs == [("b", 10)]

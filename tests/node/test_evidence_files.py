@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import functools
 import random
@@ -21,7 +22,7 @@ from shardex.trust.identity import Role
 
 async def test_evidence_above_the_blob_limit_is_served_from_the_replica(create_credentials, tmp_path, monkeypatch):
     monkeypatch.setattr(evidence, "MAX_BLOB_SIZE_BYTES", 100)
-    monkeypatch.setattr(LedgerRoutes, "_get_member_id", lambda *_: "member")
+    monkeypatch.setattr(LedgerRoutes, "_resolve_member", lambda *_: asyncio.sleep(0, "member"))
     store = open_store(f"sqlite:///{tmp_path}/store.sqlite")
     content, registry = random.Random(0).randbytes(2 * evidence.CHUNK_SIZE_BYTES + 1), Registry(store)
     async with contextlib.AsyncExitStack() as stack:

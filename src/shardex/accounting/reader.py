@@ -1,4 +1,4 @@
-"""Ledger queries. Except for `get_recent_totals`, each sees every commit and conviction acknowledged before it began.
+"""Ledger queries. Except for those of totals, each sees every commit and conviction acknowledged before it began.
 
 In a small co-op, a query loads the checkpoint and applies the later batches itself, so it needs no settler and does not
 wait. In a large one that would stall a gateway's streams. There a query waits for the settler's next checkpoint, and
@@ -157,7 +157,8 @@ class LedgerReader:
         }
 
     async def get_audit_totals(self) -> views.AuditView:
-        if summary := await self._wait_for_large_checkpoint():
+        """In a large co-op, the counts are those of the latest checkpoint, so a busy settler delays no answer."""
+        if (summary := await self._summary_query.get_result()).row_count > MAX_LOADED_ROW_COUNT:
             return await self._describe_audits(summary)
         ledger = await self._get_state()
         job_count = sum(member.job_count for member in ledger.state.members.values())

@@ -104,7 +104,7 @@ class CatalogService:
         manifest = verify_manifest(request.signed)
         if manifest.content.signer_id != connection.peer_id:
             raise UnauthorizedError(f"signer_id={manifest.content.signer_id} is not the caller {connection.peer_id}")
-        await refresh_tables(self._registry.store, [self._registry.partitions, self._registry.members])
+        await refresh_tables(self._registry.store, [self._registry.partitions, self._registry.coverage])
         return await self._registry.publish(manifest, request.is_immediate, self._is_servable, request.command)
 
     def _is_servable(self, manifest: VerifiedManifest) -> bool:

@@ -106,7 +106,7 @@ async def _drain_engine(engine: Engine) -> None:
 async def _wait_for_members(node: Node, engine: Engine) -> None:
     """Give the members time to redial a restarted gateway, which would otherwise refuse its first requests."""
     registry = node.registry
-    records = {each: registry.members.rows[each] for each in registry.ownership.list_owned_ids(node.node_id)}
+    records = {each: registry.roster.rows[each] for each in registry.ownership.list_owned_ids(node.node_id)}
     expected_ids = [member_id for member_id, record in records.items() if record.is_online and record.admitted_blocks]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(MEMBER_REDIAL_TIMEOUT_S):

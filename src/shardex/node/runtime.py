@@ -228,7 +228,8 @@ class Node:
             self.metrics.add_labelled_counter(name, description, ("operation", "prefix"), counts)
         await retry_until_available(lambda: require_complete_restore(self.store))
         await retry_until_available(lambda: upgrade_store(self.store))
-        self.registry = Registry(self.store, has_members=self.config.role != Role.REPLICA)
+        role = self.config.role
+        self.registry = Registry(self.store, role != Role.REPLICA, self.node_id if role == Role.GATEWAY else "")
         await retry_until_available(self.registry.refresh)
         self._start_task(self.registry.run())
 

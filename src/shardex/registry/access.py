@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shardex.errors import UnauthorizedError
 from shardex.registry.records import ApiKeyRecord, InvitationRecord, StartingCreditRecord
 from shardex.registry.registry import Registry
-from shardex.store.table import Table
+from shardex.store.table import Table, refresh_tables
 from shardex.trust.identity import Role
 
 _SECRET_SIZE_BYTES = 24
@@ -46,7 +46,7 @@ def _precedes_rollback(table: Table[ExpiringRowT], digest: str) -> bool:
 
 async def list_account_ids(registry: Registry) -> set[str]:
     """Return the members, and the accounts that have an API key."""
-    await registry.api_keys.refresh()  # The key may have been created a moment ago.
+    await refresh_tables(registry.store, [registry.api_keys, registry.members])
     keys = registry.api_keys.rows.values()
     return {*registry.members.rows, *(key.account_id for key in keys), *(key.owner_id for key in keys if key.owner_id)}
 

@@ -1,4 +1,4 @@
-"""Which scheduler owns which members, according to the registry's mirrors.
+"""Which scheduler owns which members, according to the registry's mirrors. A gateway's have only its own members.
 
 - A member is in at most one partition, and a partition has exactly one scheduler. Only placement writes either.
 - A member keeps its partition when it loses its block, so that its evidence stays reachable.
@@ -10,7 +10,7 @@ Each change of a row costs time in proportion to the members that it affects, an
 import collections
 from collections.abc import Callable, Set
 
-from shardex.registry.records import BlockId, Epoch, MemberRecord, PartitionRecord, ServiceRecord
+from shardex.registry.records import Epoch, MemberRecord, PartitionRecord, ServiceRecord
 from shardex.store.table import Table
 from shardex.transport.messages import NodeAddress
 
@@ -30,7 +30,6 @@ class Ownership:
         self._member_ids = collections.defaultdict[str, set[str]](set)  # By partition ID.
         self._partition_ids = collections.defaultdict[str, set[str]](set)  # By manifest ID.
         self._partition_counts = collections.Counter[tuple[str, str]]()  # By manifest ID and scheduler ID.
-        self._admitted_ids = collections.defaultdict[BlockId, set[str]](set)
         self._listeners: list[Callable[[str, str], None]] = []
         members.add_listener(self._index_member)
         partitions.add_listener(self._index_partition)
@@ -55,10 +54,6 @@ class Ownership:
     def get_member_ids(self, partition_id: str) -> Set[str]:
         return self._member_ids.get(partition_id, _NO_IDS)
 
-    def get_admitted_ids(self, block: BlockId) -> Set[str]:
-        """Return the holders, screeners and standbys of `block` in all partitions, whatever their standing."""
-        return self._admitted_ids.get(block, _NO_IDS)
-
     def list_owned_ids(self, scheduler_id: str) -> list[str]:
         """Return the members of the scheduler's partitions."""
         rows = self._partitions.rows
@@ -76,13 +71,9 @@ class Ownership:
     def _index_member(self, member_id: str, record: MemberRecord | None) -> None:
         if previous := self._indexed_members.pop(member_id, None):
             _discard_id(self._member_ids, previous.partition_id, member_id)
-            for block in previous.admitted_blocks:
-                self._admitted_ids[block].discard(member_id)
         if record:
             self._indexed_members[member_id] = record
             self._member_ids[record.partition_id].add(member_id)
-            for block in record.admitted_blocks:
-                self._admitted_ids[block].add(member_id)
         self._set_scheduler(member_id, self._indexed_partitions.get(record.partition_id) if record else None)
 
     def _index_partition(self, partition_id: str, partition: PartitionRecord | None) -> None:

@@ -54,6 +54,13 @@ class PartitionRecord(Struct, frozen=True, gc=False):
     scheduler_id: str
 
 
+class CoverageRecord(Struct, frozen=True, array_like=True, gc=False):
+    """What a partition's online members offer, by block index. Convicted members are left out."""
+
+    holder_counts: tuple[int, ...]  # Of those that are admitted, and not suspended.
+    max_token_counts: tuple[int, ...]  # Of the longest request that one of them can hold; 0 without a member.
+
+
 class Epoch(Struct, frozen=True, array_like=True, gc=False):
     """Orders the assignments of one member to schedulers."""
 

@@ -16,6 +16,7 @@ from shardex.registry.ownership import Ownership
 from shardex.registry.records import (
     ApiKeyRecord,
     ConvictionRecord,
+    CoverageRecord,
     DeclinedBlocksRecord,
     DemandRecord,
     DisputeRecord,
@@ -45,7 +46,8 @@ MAX_REASON_LENGTH = 1000
 MAX_SIGNER_MANIFEST_BYTES = 16 << 20  # About 1,000 manifests of 140 GiB models.
 ROLLBACK_POLL_INTERVAL_S = 1.0
 _SETTINGS_KEY = "current"
-# Every gateway receives every change of a member's row, most of which is field names and repeated manifest IDs.
+ROSTER_PREFIX = "rosters/"
+# Most of a member's row is field names and repeated manifest IDs.
 _MEMBER_DICTIONARY = (
     b"\xa8capacity\x87\xacmemory_bytes\xaadisk_bytes\xaacore_count\x01\xb0is_outbound_only\xc2"
     b"\xb4max_job_memory_bytes\xc0\xafmax_spool_bytes\xcf\x7f\xff\xff\xff\xff\xff\xff\xff\xb4needs_listening_peer\xc2"
@@ -58,13 +60,20 @@ def create_dispute_table(store: Store) -> Table[DisputeRecord]:
     return Table(store, "disputes", DisputeRecord)
 
 
+def create_roster_table(store: Store, gateway_id: str) -> Table[MemberRecord]:
+    """It has copies of the rows of the gateway's members; see `coordinator.placement.rosters`."""
+    return Table(store, ROSTER_PREFIX + gateway_id, MemberRecord, 2, zlib_dictionary=_MEMBER_DICTIONARY)
+
+
 class Registry:
     """Methods named `get_*`, `list_*` and `is_*` read the mirrors, which `refresh` and `run` update.
 
-    Unless it `has_members`, those leave out `members` and `partitions`, which have most of the registry's writes.
+    Members' rows have most of the registry's writes. So with a `gateway_id`, only that gateway's `roster` is mirrored,
+    and `ownership` knows only its members. Otherwise `roster` is `members`. Unless it `has_members`, neither is
+    mirrored, nor are the partitions.
     """
 
-    def __init__(self, store: Store, has_members: bool = True) -> None:
+    def __init__(self, store: Store, has_members: bool = True, gateway_id: str = "") -> None:
         self.store = store
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
         self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
@@ -73,7 +82,9 @@ class Registry:
         self.services = Table(store, "services", ServiceRecord, version=2, earlier_versions=[1])
         self.partitions = Table(store, "partitions", PartitionRecord)  # By a random partition ID.
         self.outages = Table(store, "outages", OutageRecord)  # By gateway ID.
-        self.ownership = Ownership(self.members, self.partitions, self.services)
+        self.coverage = Table(store, "coverage", CoverageRecord)  # By partition ID.
+        self.roster = create_roster_table(store, gateway_id) if gateway_id else self.members
+        self.ownership = Ownership(self.roster, self.partitions, self.services)
         self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
         self.holdings = Table(store, "holdings", Holdings, 2, [1], zlib_dictionary=b"")  # By replica ID.
         self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
@@ -93,7 +104,7 @@ class Registry:
         self.batched_starting_credits = RowBatcher(self.starting_credits)
         self.model_commands = CommandOrder(store, "model_commands")  # By name.
         self.api_key_commands = CommandOrder(store, "api_key_commands")  # By member ID.
-        member_tables: list[Table[Any]] = [self.partitions, self.members]
+        member_tables: list[Table[Any]] = [self.partitions, self.roster, self.coverage]
         self.mirrored_tables: list[Table[Any]] = [
             self.models,
             self.manifests,
@@ -127,6 +138,11 @@ class Registry:
 
     async def save_settings(self, settings: Settings) -> None:
         await self.settings.put(_SETTINGS_KEY, settings)
+
+    def get_scheduler_id(self, member: MemberRecord | None) -> str:
+        """Return the scheduler of the member's partition, or "". Unlike `ownership`, it takes any member's row."""
+        partition = self.partitions.rows.get(member.partition_id) if member else None
+        return partition.scheduler_id if partition else ""
 
     def list_services(self, role: Role) -> list[ServiceRecord]:
         """Return the registered services of `role`, running or not, in order of node ID."""

@@ -16,6 +16,7 @@ from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementChanges, PlacementInput, Planner, merge_admissions
 from shardex.coordinator.placement.presence import assess_members
+from shardex.coordinator.placement.rosters import RosterPublisher
 from shardex.coordinator.placement.takeover import Leadership, TakeoverService, map_gateway_sites
 from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
@@ -87,7 +88,8 @@ class PlacementService:
 
     async def run(self) -> None:
         keeping = run_periodically(self._keep_leadership, LEADERSHIP_POLL_INTERVAL_S)
-        await run_together(keeping, self._run_rounds(), self.takeover.run())
+        rosters = RosterPublisher(self._registry, lambda: self._fence if self.planner else None)
+        await run_together(keeping, self._run_rounds(), self.takeover.run(), rosters.run())
 
     async def _run_rounds(self) -> NoReturn:
         while True:

@@ -121,7 +121,7 @@ class LedgerRoutes:
 
     async def list_tainted_requests(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         require_admin(caller)
-        member_id, lost_names = self._get_member_id(request), list[str]()
+        member_id, lost_names = await self._resolve_member(request), list[str]()
         requests = await self._reader.list_tainted_requests(member_id, MAX_TAINTED_REQUEST_COUNT + 1, lost_names.append)
         has_more = len(requests) > MAX_TAINTED_REQUEST_COUNT or bool(lost_names)
         return create_json_response(
@@ -132,7 +132,7 @@ class LedgerRoutes:
         """Evidence holds a requester's tokens or activations, so only admins and the convicted member get it."""
         if expand_id(request.match_info["id"], [caller.account_id]) != caller.account_id:
             require_admin(caller)
-        member_id = self._get_member_id(request)
+        member_id = await self._resolve_member(request)
         response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{member_id}.evidence"'})
         response.content_type = "application/octet-stream"
         async with contextlib.aclosing(stream_evidence(self._node, member_id)) as chunks:
@@ -186,14 +186,16 @@ class LedgerRoutes:
             raise NotFoundError(f"account_id={account_id!r} has no API key and is not a member")
         return account_id
 
-    def _get_member_id(self, request: web.Request) -> str:
+    async def _resolve_member(self, request: web.Request) -> str:
+        await self._registry.members.refresh()
         member_ids = self._registry.members.rows.keys() | self._registry.convictions.rows.keys()
         return resolve_id("member", request.match_info["id"], member_ids)
 
     async def _refresh_member_states(self) -> None:
         """Call this after reading the ledger: a member whose credit is voided must show as convicted."""
-        await refresh_tables(self._registry.store, [self._registry.suspensions, self._registry.disputes])
-        await self._registry.convictions.refresh()
+        registry = self._registry
+        await refresh_tables(registry.store, [registry.members, registry.suspensions, registry.disputes])
+        await registry.convictions.refresh()
 
     async def _describe_members(self) -> list[dict[str, Any]]:
         views = await self._reader.list_members()
@@ -212,7 +214,7 @@ class LedgerRoutes:
             "state": _get_member_state(self._registry, member_id, member),
             "is_disputed": member_id in self._registry.disputes.rows,
             "partition_id": member.partition_id or None,
-            "scheduler_id": self._registry.ownership.get_scheduler_id(member_id) or None,
+            "scheduler_id": self._registry.get_scheduler_id(member) or None,
             "model": manifest.content.name if manifest else None,
             "block_index": member.block.block_index if member.block else None,
             "job_count": view.job_count,
@@ -238,6 +240,6 @@ def _get_member_state(registry: Registry, member_id: str, member: MemberRecord) 
         return "convicted"
     if member_id in registry.suspensions.rows:
         return "suspended"
-    if not member.is_online or registry.ownership.get_scheduler_id(member_id) in registry.outages.rows:
+    if not member.is_online or registry.get_scheduler_id(member) in registry.outages.rows:
         return "offline"
     return "active" if member.is_admitted else "joining"

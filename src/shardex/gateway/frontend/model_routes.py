@@ -44,7 +44,7 @@ class ModelRoutes:
         return [self._describe_model(manifest) for manifest in self._list_manifests()]
 
     def summarize_models(self) -> list[dict[str, Any]]:
-        """Like `describe_models`, without `context_length`, which takes a pass over all members."""
+        """Like `describe_models`, without `context_length`, which takes a search."""
         return [self._summarize_model(manifest) for manifest in self._list_manifests()]
 
     def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:

@@ -91,7 +91,7 @@ class Auditor:
         self._relay = Relay(node.endpoint, node.registry, directory, node.node_id, self._saved_edges.spool)
         self._claims = Claims(node.registry, directory, writer, node.node_id, self._iterate_checked_members)
         writer.prepare_adoption = self._prepare_adoption
-        screeners = Screeners(node.registry, directory, node.node_id)
+        screeners = Screeners(node.registry, directory, self._relay.locations, node.node_id)
         self._epochs = Epochs(node.registry, screeners.list_screened_blocks, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
         self.replica_prober = self.judges.prober

@@ -12,7 +12,6 @@ import contextlib
 import functools
 import math
 from collections.abc import Awaitable, Callable, Collection, Iterator
-from typing import NoReturn
 
 from blake3 import blake3
 
@@ -22,11 +21,13 @@ from shardex.chain.spool import Spool
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, ShardexError, UnavailableError
 from shardex.gateway.scheduler.auditing.gateway_connections import GatewayConnections
+from shardex.gateway.scheduler.auditing.locations import MemberLocations
 from shardex.gateway.scheduler.edges import Edge, collect_edge
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.registry.records import MemberRecord
 from shardex.registry.registry import Registry
-from shardex.tasks import run_periodically
+from shardex.tasks import run_periodically, run_together
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
@@ -81,11 +82,16 @@ def compute_fetch_timeout_s(size_bytes: int) -> float:
     return FETCH_TIMEOUT_S + size_bytes / HEDGE_BYTES_PER_S
 
 
+def _is_online(member: MemberState, record: MemberRecord | None) -> bool:
+    return record is not None and record.is_online and not member.is_convicted
+
+
 class Relay:
     def __init__(
         self, endpoint: Endpoint, registry: Registry, directory: Directory, gateway_id: str, spool: Spool
     ) -> None:
         self.gateways = GatewayConnections(endpoint, registry)
+        self.locations = MemberLocations(registry)
         self._registry = registry
         self._ownership = registry.ownership
         self._directory = directory
@@ -103,9 +109,13 @@ class Relay:
         endpoint.on_message(RelayRelease, self._relay_release, Role.GATEWAY)
         endpoint.on_message(BackOffMember, self._apply_backoff, Role.GATEWAY)
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         self._started_at_s = get_monotonic_s()
-        await run_periodically(self._poll_gateways, POLL_INTERVAL_S)
+        await run_together(
+            self.locations.run(),
+            run_periodically(lambda: self.locations.update_cache(self._list_absent_ids()), POLL_INTERVAL_S),
+            run_periodically(self._poll_gateways, POLL_INTERVAL_S),
+        )
 
     @contextlib.contextmanager
     def watch_members(self, member_ids: Collection[str]) -> Iterator[None]:
@@ -132,14 +142,14 @@ class Relay:
             try:
                 return await member.call(request, timeout_s, response_size_bytes)
             except UnavailableError:
-                if self._is_owned(member):
+                if self._is_owned(member, await self._read_record(member)):
                     raise
-        scheduler_id = self._ownership.get_scheduler_id(member.member_id)
+        record = await self._read_record(member)
+        scheduler_id = self._registry.get_scheduler_id(record)
         if scheduler_id not in ("", self._gateway_id):
-            return await self._call_scheduler(
-                scheduler_id, RelayCall(member.member_id, request, timeout_s, response_size_bytes)
-            )
-        if self._is_arriving(member) if scheduler_id else self._is_online(member):
+            call = RelayCall(member.member_id, request, timeout_s, response_size_bytes)
+            return await self._call_scheduler(record, call)
+        if self._is_arriving(member, record) if scheduler_id else _is_online(member, record):
             raise BetweenSchedulersError(f"member_id={member.member_id} has not connected to a scheduler yet")
         raise NoRouteError(f"member_id={member.member_id} is not connected")
 
@@ -180,16 +190,24 @@ class Relay:
             self._absent_ids.add(gateway_id)
             raise
 
-    async def _call_scheduler(self, scheduler_id: str, call: RelayCall) -> bytes:
+    async def _read_record(self, member: MemberState) -> MemberRecord | None:
+        """A roster lags for seconds after the placement leader's loss, so it does not suffice to blame a member."""
+        try:
+            return await self.locations.read_record(member.member_id)
+        except UnavailableError as error:
+            raise BetweenSchedulersError(f"cannot read the row of member_id={member.member_id}: {error}") from None
+
+    async def _call_scheduler(self, record: MemberRecord | None, call: RelayCall) -> bytes:
         """This connection shows no progress while the member transfers, and a paused scheduler may be replaced."""
+        scheduler_id = self._registry.get_scheduler_id(record)
         request_size_bytes = len(call.request.job.payload) if isinstance(call.request, RunScreen) else 0
         transfer_s = (request_size_bytes + call.response_size_bytes) / MIN_PROGRESS_BYTES_PER_S
         timeout_s = call.timeout_s + FETCH_TIMEOUT_S + transfer_s
         task = asyncio.create_task(self.gateways.call(scheduler_id, call, timeout_s, call.response_size_bytes))
         try:
             while not (await asyncio.wait([task], timeout=POLL_INTERVAL_S))[0]:
-                if self._ownership.get_scheduler_id(call.member_id) != scheduler_id:
-                    raise UnavailableError("the member has moved")
+                if self._registry.get_scheduler_id(record) != scheduler_id:
+                    raise UnavailableError("the member's partition has moved")
             return task.result()
         except NoRouteError:
             raise
@@ -202,7 +220,7 @@ class Relay:
                 task.exception()  # Otherwise it is logged if this task was cancelled meanwhile.
 
     def _send_to_scheduler(self, member: MemberState, message: Message) -> bool:
-        scheduler_id = self._ownership.get_scheduler_id(member.member_id)
+        scheduler_id = self.locations.find_scheduler_id(member.member_id)
         return scheduler_id not in ("", self._gateway_id) and self.gateways.send(scheduler_id, message)
 
     def _record_acquisition(self, member_id: str, _: str) -> None:
@@ -211,25 +229,27 @@ class Relay:
         else:
             self._acquired_at_s.pop(member_id, None)
 
-    def _is_owned(self, member: MemberState) -> bool:
-        return self._ownership.get_scheduler_id(member.member_id) == self._gateway_id
+    def _is_owned(self, member: MemberState, record: MemberRecord | None) -> bool:
+        """Return whether both the roster and the member's own row give it to this gateway."""
+        scheduler_ids = self._ownership.get_scheduler_id(member.member_id), self._registry.get_scheduler_id(record)
+        return scheduler_ids == (self._gateway_id, self._gateway_id)
 
-    def _is_online(self, member: MemberState) -> bool:
-        record = self._registry.members.rows.get(member.member_id)
-        return record is not None and record.is_online and not member.is_convicted
-
-    def _is_arriving(self, member: MemberState) -> bool:
-        """Return whether an owned member may still be on its way to this gateway."""
-        timeout_s = ONLINE_MEMBER_ARRIVAL_TIMEOUT_S if self._is_online(member) else MEMBER_REDIAL_TIMEOUT_S
+    def _is_arriving(self, member: MemberState, record: MemberRecord | None) -> bool:
+        """Return whether a member may still be on its way to or from this gateway."""
+        if not self._is_owned(member, record):
+            return True
+        timeout_s = ONLINE_MEMBER_ARRIVAL_TIMEOUT_S if _is_online(member, record) else MEMBER_REDIAL_TIMEOUT_S
         return get_monotonic_s() < max(self._started_at_s, self._acquired_at_s.get(member.member_id, 0.0)) + timeout_s
+
+    def _list_absent_ids(self) -> list[str]:
+        return [each for each in self._watch_counts if not self._directory.get_member(each).connection]
 
     async def _poll_gateways(self) -> None:
         self.gateways.close_idle()
         self._absent_ids.intersection_update(self._registry.services.rows)
         member_ids: dict[str, list[str]] = {each: [] for each in self._absent_ids if self._watch_counts}
-        for member_id in self._watch_counts:
-            scheduler_id = self._ownership.get_scheduler_id(member_id)
-            if scheduler_id not in ("", self._gateway_id) and not self._directory.get_member(member_id).connection:
+        for member_id in self._list_absent_ids():
+            if (scheduler_id := self.locations.find_scheduler_id(member_id)) not in ("", self._gateway_id):
                 member_ids.setdefault(scheduler_id, []).append(member_id)
         session_ids = {}
 
@@ -248,14 +268,14 @@ class Relay:
 
     async def _relay_call(self, _: Connection, call: RelayCall) -> bytes:
         member = self._directory.get_member(call.member_id)
-        if not member.connection and (not self._is_owned(member) or self._is_arriving(member)):
+        if not member.connection and self._is_arriving(member, await self._read_record(member)):
             raise UnavailableError(f"member_id={call.member_id} is moving to or from gateway_id={self._gateway_id}")
         if member.is_unresponsive and isinstance(call.request, RunScreen):
             raise NoRouteError(f"member_id={call.member_id} is unresponsive")
         try:
             return await member.call(call.request, call.timeout_s, call.response_size_bytes)
         except UnavailableError as error:
-            if self._is_owned(member):
+            if self._is_owned(member, await self._read_record(member)):
                 raise NoRouteError(str(error)) from None
             raise UnavailableError(f"member_id={call.member_id} has left gateway_id={self._gateway_id}") from None
 

@@ -5,6 +5,7 @@ passed the block's probe. Its scheduler relays the screen, and the job's gateway
 """
 
 import asyncio
+import collections
 import itertools
 import random
 from collections.abc import Container, Iterator
@@ -21,13 +22,14 @@ from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, BlockKey
 from shardex.errors import NoRouteError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.epochs import Epochs
+from shardex.gateway.scheduler.auditing.locations import MemberLocations
 from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError, Relay
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest, prepare_job_input
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
-from shardex.registry.records import BlockId
+from shardex.registry.records import BlockId, MemberRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import MIN_BYTES_PER_S
 from shardex.transport.file_buffer import FileBuffer, cast_to_field
@@ -44,23 +46,29 @@ class Screen(NamedTuple):
 
 
 class Screeners:
-    def __init__(self, registry: Registry, directory: Directory, gateway_id: str) -> None:
+    def __init__(self, registry: Registry, directory: Directory, locations: MemberLocations, gateway_id: str) -> None:
         self._registry = registry
         self._directory = directory
+        self._locations = locations
         self._gateway_id = gateway_id
+        self._admitted_ids = collections.defaultdict[BlockId, set[str]](set)
+        self._admitted_blocks: dict[str, tuple[BlockId, ...]] = {}  # By member ID.
+        registry.members.add_listener(self._index_member)
+        for member_id, record in registry.members.rows.items():
+            self._index_member(member_id, record)
 
     def iterate_members(self, key: BlockKey) -> Iterator[MemberState]:
         """Yield the members that can run the block. For those of other schedulers, that lags by several seconds."""
         registry = self._registry
-        for member_id in registry.ownership.get_admitted_ids(BlockId(*key)):
-            member, scheduler_id = self._directory.get_member(member_id), registry.ownership.get_scheduler_id(member_id)
-            if scheduler_id == self._gateway_id:
+        for member_id in self._admitted_ids.get(BlockId(*key), ()) if self._locations.is_mirrored else ():
+            member, record = self._directory.get_member(member_id), registry.members.rows[member_id]
+            if (scheduler_id := registry.get_scheduler_id(record)) == self._gateway_id:
                 if key in member.usable_blocks:
                     yield member
             elif (
                 scheduler_id
                 and scheduler_id not in registry.outages.rows
-                and registry.members.rows[member_id].is_online
+                and record.is_online
                 and member_id not in registry.suspensions.rows
                 and not member.is_convicted
             ):
@@ -74,6 +82,13 @@ class Screeners:
             if any(itertools.islice(self.iterate_members(key), MIN_SCREENER_COUNT, None)):
                 screened_blocks[key[0]] = (*screened_blocks.get(key[0], ()), key[1])
         return screened_blocks
+
+    def _index_member(self, member_id: str, record: MemberRecord | None) -> None:
+        for block in self._admitted_blocks.get(member_id, ()):
+            self._admitted_ids[block].discard(member_id)
+        self._admitted_blocks[member_id] = record.admitted_blocks if record else ()
+        for block in self._admitted_blocks[member_id]:
+            self._admitted_ids[block].add(member_id)
 
 
 async def run_screen(

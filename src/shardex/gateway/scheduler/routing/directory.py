@@ -18,7 +18,7 @@ from shardex.gateway.scheduler.routing.failures import FailureHistory
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.manifest.schema import VerifiedManifest
 from shardex.registry.coverage import Coverage
-from shardex.registry.records import BlockId, DisputeRecord, SuspensionRecord, WitnessRecord
+from shardex.registry.records import BlockId, DisputeRecord, PartitionRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
@@ -48,8 +48,9 @@ class Directory:
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         endpoint.on_request(Ping, self._answer_ping, Role.MEMBER)
-        registry.members.add_listener(self._apply_record)
+        registry.roster.add_listener(self._apply_record)
         registry.ownership.add_listener(self._apply_scheduler)
+        registry.partitions.add_listener(self._apply_partition)
         registry.convictions.add_listener(lambda member_id, _: self.mark_convicted(member_id))
         registry.suspensions.add_listener(self._apply_suspension)
         registry.disputes.add_listener(self._apply_dispute)
@@ -99,14 +100,14 @@ class Directory:
             if job_size.is_within(member.max_job_size)
             and (member.connection or member.absent_since_s > oldest_s)
             and not member.is_convicted
-            and (record := self._registry.members.rows.get(member.member_id))
+            and (record := self._registry.roster.rows.get(member.member_id))
         )
 
     def find_failing_holders(self) -> list[str]:
         """Return the owned holders that do not serve this gateway. If most do not, the gateway itself is at fault."""
         now_s, holder_count, failing_ids = get_monotonic_s(), 0, []
         for member_id in self._registry.ownership.list_owned_ids(self._node_id):
-            member, record = self.get_member(member_id), self._registry.members.rows[member_id]
+            member, record = self.get_member(member_id), self._registry.roster.rows[member_id]
             is_holder = record.is_online and record.is_admitted
             is_usable = member.chain_block is not None and not member.is_unresponsive
             member.failures.record_usability(is_usable or not is_holder, now_s)
@@ -129,9 +130,17 @@ class Directory:
         if self._registry.ownership.get_scheduler_id(member_id) == self._node_id:
             member = self.get_member(member_id)
             member.failures = FailureHistory()  # Its absence so far was no fault.
-            if (record := self._registry.members.rows.get(member_id)) and record.block and record.is_admitted:
+            if (record := self._registry.roster.rows.get(member_id)) and record.block and record.is_admitted:
                 self._moved_at_s[record.block.manifest_id, record.block.block_index] = get_monotonic_s()
         self._apply_record(member_id, None)
+
+    def _apply_partition(self, partition_id: str, partition: PartitionRecord | None) -> None:
+        """The members of a partition that moves here reach the roster later."""
+        if partition and partition.scheduler_id == self._node_id:
+            coverage = self._registry.coverage.rows.get(partition_id)
+            for block_index, holder_count in enumerate(coverage.holder_counts if coverage else ()):
+                if holder_count:
+                    self._moved_at_s[partition.manifest_id, block_index] = get_monotonic_s()
 
     def _apply_suspension(self, member_id: str, suspension: SuspensionRecord | None) -> None:
         member = self.get_member(member_id)
@@ -203,7 +212,7 @@ class Directory:
         if member.chain_block:
             self.holders[member.chain_block].remove(member)
         member.usable_blocks, member.chain_block = set(), None
-        record = self._registry.members.rows.get(member.member_id)
+        record = self._registry.roster.rows.get(member.member_id)
         is_owned = self._registry.ownership.get_scheduler_id(member.member_id) == self._node_id
         member.partition_id = record.partition_id if record and is_owned else ""
         if record is None or not is_owned or member.is_convicted:
