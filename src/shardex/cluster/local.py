@@ -32,6 +32,7 @@ from shardex.cluster.published_models import PublishedModels
 from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
 from shardex.cluster.services import OPERATOR_DIRECTORY_NAME, provision_services, replace_revoked_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
+from shardex.coordinator.placement.rosters import RosterPublisher
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.packing import PackingOptions
@@ -92,7 +93,8 @@ class LocalCluster:
 
     async def wait_until_ready(self) -> None:
         """Wait until every model is servable and every member is active or convicted."""
-        await self._wait_for_conditions(lambda: find_unmet_condition(self.registry, self.description))
+        rosters = RosterPublisher(self.registry, lambda: None)
+        await self._wait_for_conditions(lambda: find_unmet_condition(self.registry, rosters, self.description))
 
     async def _wait_for_conditions(self, find_condition: Callable[[], Awaitable[str | None]]) -> None:
         previous_condition = None

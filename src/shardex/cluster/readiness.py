@@ -15,6 +15,7 @@ from shardex.cluster.description import ClusterDescription
 from shardex.coordinator.placement.holders import create_slots, divide_slots
 from shardex.coordinator.placement.model import Member, ModelLoad, estimate_block_costs
 from shardex.coordinator.placement.partitions import Partitioner
+from shardex.coordinator.placement.rosters import RosterPublisher
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
 from shardex.coordinator.placement.standbys import assign_standbys
 from shardex.registry.records import MemberRecord
@@ -24,7 +25,9 @@ from shardex.trust.identity import Role
 _HTTP_TIMEOUT = aiohttp.ClientTimeout(total=10)
 
 
-async def find_unmet_condition(registry: Registry, description: ClusterDescription) -> str | None:
+async def find_unmet_condition(
+    registry: Registry, rosters: RosterPublisher, description: ClusterDescription
+) -> str | None:
     """Return what the co-op is waiting for, or None once every model is servable and every member is active."""
     await registry.refresh()
     manifests = registry.list_current_manifests()
@@ -39,6 +42,8 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
         return f"{len(admitted_records)} of {len(records)} members admitted"
     if condition := find_pending_placement(registry):
         return condition
+    if not await rosters.is_published():
+        return "gateways' rosters are being published"
     return await _check_gateways(description, functools.partial(_check_members_and_models, model_names, member_ids))
 
 

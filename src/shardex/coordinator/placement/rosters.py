@@ -88,6 +88,11 @@ class RosterPublisher:
                 return
         self._stored_rows, self._loaded_for = rows, version
 
+    async def is_published(self) -> bool:
+        """Return whether the leader has nothing left to write. Any holder of the registry may ask."""
+        await self._load_stored_rows()
+        return not any(self._iterate_changes(self._derive_rows()))
+
     async def _load_stored_rows(self) -> None:
         registry = self._registry
         selectors = Selector(_SEQUENCE_KEY), Selector(ROSTER_PREFIX, is_prefix=True, keys_only=True)

@@ -194,7 +194,7 @@ class LedgerRoutes:
     async def _refresh_member_states(self) -> None:
         """Call this after reading the ledger: a member whose credit is voided must show as convicted."""
         registry = self._registry
-        await refresh_tables(registry.store, [registry.members, registry.suspensions, registry.disputes])
+        await asyncio.gather(registry.refresh(), refresh_tables(registry.store, [registry.members]))
         await registry.convictions.refresh()
 
     async def _describe_members(self) -> list[dict[str, Any]]:
