@@ -49,10 +49,10 @@ async def measure_time_until(is_done):
     return time.time() - started_at_s
 
 
-async def measure_adoptions(memory, lost_writers, survivors):
+async def measure_adoptions(memory, lost_writers, survivors, claim_duration_s):
     adoption_counts, append_adoption = collections.Counter(), adoption.append_adoption
     for writer in survivors:
-        writer.prepare_adoption = lambda _: asyncio.sleep(CLAIM_DURATION_S)
+        writer.prepare_adoption = lambda _: asyncio.sleep(claim_duration_s)
 
     async def append_and_count(appender, prepared):
         checks = await append_adoption(appender, prepared)
@@ -105,13 +105,13 @@ async def measure_closes(cooperative, load, survivors):
     assert all(task.cancel() for task in tasks)
 
 
-async def interrupt_store(clients, duration_s, survivors, lost_count):
-    for is_partitioned, delay_s in ((True, duration_s), (False, SILENCE_DETECTION_S)):
+async def interrupt_store(clients, options, survivors):
+    for is_partitioned, delay_s in ((True, options.election_s), (False, SILENCE_DETECTION_S)):
         for client in clients:
-            client.is_partitioned = is_partitioned
+            client.is_partitioned, client.write_delay_s = is_partitioned, options.write_delay_s
         await asyncio.sleep(delay_s)
     for writer in survivors:
-        writer.set_silent_gateways(f"gateway-{index}" for index in range(lost_count))
+        writer.set_silent_gateways(f"gateway-{index}" for index in range(options.lost_gateways))
 
 
 async def measure_site_loss(options, cooperative):
@@ -141,8 +141,8 @@ async def measure_site_loss(options, cooperative):
     started_at_s = time.time()
     await asyncio.gather(
         measure_closes(cooperative, load, survivors),
-        interrupt_store(clients, options.election_s, survivors, lost_count),
-        measure_adoptions(memory, writers[:lost_count], survivors),
+        interrupt_store(clients, options, survivors),
+        measure_adoptions(memory, writers[:lost_count], survivors, CLAIM_DURATION_S + 2 * options.write_delay_s),
         measure_resumption(memory, "settlement", layout.SUMMARY_KEY, layout.Summary),
         measure_resumption(memory, "the pool table", layout.POOL_TABLE_KEY, PoolTable),
         measure_resumption(memory, "archiving", layout.ARCHIVE_KEY, layout.ArchiveState),
@@ -158,6 +158,7 @@ def main():
     parser.set_defaults(rate=1200, gateways=154, coordinators=4, warmup_s=60, duration_s=15)
     parser.add_argument("--lost-gateways", type=int, default=51)
     parser.add_argument("--election-s", type=float, default=2, help="for how long the store is unavailable")
+    parser.add_argument("--write-delay-s", type=float, default=0, help="added to each write after the loss")
     parser.add_argument("--balance-s", type=float, default=3600, help="an account's credit, in seconds of its load")
     run_benchmark(measure_site_loss, parser.parse_args())
 

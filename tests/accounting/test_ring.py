@@ -6,7 +6,7 @@ import collections
 from shardex.accounting import layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
-from shardex.accounting.ring import ADOPTION_LEASE_DURATION_S, WATCHED_WRITER_COUNT
+from shardex.accounting.ring import ADOPTION_LEASE_DURATION_S, MAX_OBSERVATION_GAP_S, WATCHED_WRITER_COUNT
 from shardex.accounting.standings import IDLE_TIMEOUT_S, MAX_WRITE_COUNT
 from shardex.errors import UnavailableError
 from shardex.ledger.encoding import encode_value
@@ -123,7 +123,7 @@ async def test_lease_of_an_adopter_that_never_finishes_expires(cooperative):
     dead.task.cancel()
     await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
     assert further.open_jobs == []
-    await asyncio.sleep(ADOPTION_LEASE_DURATION_S)
+    await asyncio.sleep(ADOPTION_LEASE_DURATION_S + 1)
     assert further.open_jobs == dead.open_jobs
 
 
@@ -186,3 +186,22 @@ async def test_many_gateways_refresh_their_standings_less_often(cooperative):
     await asyncio.sleep(20)
     assert gateway.writer.get_standing("member") == Standing(7, 1)
     assert key_counts[layout.STANDING_PREFIX + "member"] == 4
+
+
+@simulate
+async def test_slow_write_of_the_adopter_does_not_restart_an_adoption(cooperative):
+    dead, adopter = await start_ring(cooperative, 2)
+    preparation_count = 0
+
+    async def delay_one_write(_):
+        nonlocal preparation_count
+        preparation_count += 1
+        adopter.store.write_delay_s = MAX_OBSERVATION_GAP_S
+        await asyncio.sleep(1.5)
+        adopter.store.write_delay_s = 0
+
+    adopter.writer.prepare_adoption = delay_one_write
+    await dead.commit_request([create_drawn_job()])
+    dead.task.cancel()
+    await asyncio.sleep(3 * ADOPTION_TIMEOUT_S)
+    assert (adopter.open_jobs, preparation_count) == (dead.open_jobs, 1)

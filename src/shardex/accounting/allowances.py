@@ -45,6 +45,7 @@ class Reservation:
     credit: int
     rollback_count: int = 0  # Of the writer's log, before the request's first record.
     expiry_count: int = 0  # Likewise: how often the writer was paused for so long that its seals may have expired.
+    after_sequence: int = -1  # The request's latest record, or else its first, is in a later batch of that log.
 
 
 @dataclass(slots=True)

@@ -60,6 +60,7 @@ class LogAppender:
         self.open_checks = OpenChecks()
         self.recalled_account_ids: tuple[str, ...] = ()  # Published with every append.
         self.pool_generation = 0  # Likewise.
+        self.indexed_after_sequence: int | None = None  # A replay must include the later batches.
         self.overview: layout.Overview | None = None  # Published with the next append.
         self._store = store
         self._revision_offset = 0
@@ -105,7 +106,7 @@ class LogAppender:
         rollback_revision = layout.get_revision(snapshot, ROLLBACK_KEY)
         self.rollback_count += head.sequence < self.head.sequence or rollback_revision != self._rollback_revision
         self._rollback_revision = rollback_revision
-        self._unfinished_append, self.pool_generation = None, 0
+        self._unfinished_append, self.pool_generation, self.indexed_after_sequence = None, 0, None
         if head.sequence < self.head.sequence or head.rewound_at_s < self.head.rewound_at_s:
             sequence = head.rewound_sequence if head.rewound_at_s else head.sequence
             head = replace(head, rewound_sequence=sequence, rewound_at_s=time.time())
@@ -131,6 +132,8 @@ class LogAppender:
         is_empty = batch == EMPTY_BATCH
         sequence = self.head.sequence + (not is_empty)
         replay_sequence, oldest_check_opened_at_s, member_ids = self.open_checks.summarize_after(batch, sequence)
+        if self.indexed_after_sequence is not None and not is_last:
+            replay_sequence = min(replay_sequence, max(self.indexed_after_sequence + 1, self.head.replay_sequence))
         head = replace(
             self.head,
             write_count=self.head.write_count + 1,

@@ -105,14 +105,14 @@ class History:
         snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(bucket_key))
         head = layout.decode_entry(snapshot, layout.HEAD_PREFIX + writer_id, layout.Head)
         bucket = layout.decode_entry(snapshot, bucket_key, IndexBucket)
-        logged = bucket.decode_record(request_id.text)
-        is_absent = (
-            request_id.text not in bucket.records and _get_start_sequence(request_id, head) >= bucket.after_sequence
-        )
-        if (logged or is_absent) and head.sequence <= bucket.last_sequence + NEARBY_BATCH_COUNT:
+        logged, row = bucket.decode_record(request_id.text), bucket.records.get(request_id.text)
+        is_indexed = row is not None or _get_start_sequence(request_id, head) >= bucket.after_sequence
+        if is_indexed and head.sequence <= bucket.last_sequence + NEARBY_BATCH_COUNT:
+            ranges = [(row - 1, row)] if isinstance(row, int) else []
             with contextlib.suppress(LogTruncatedError):
-                async for stored in iterate_log(self._store, writer_id, bucket.last_sequence, head.sequence):
-                    logged = next(reversed(select_requests(stored, query)), logged)
+                for sequences in (*ranges, (bucket.last_sequence, head.sequence)):
+                    async for stored in iterate_log(self._store, writer_id, *sequences):
+                        logged = next(reversed(select_requests(stored, query)), logged)
                 return logged
         return await self._search_log(await self._read_log_end(writer_id), request_id, query)
 

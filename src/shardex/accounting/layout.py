@@ -31,7 +31,7 @@ UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a jo
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
 MIGRATED_KEY = "ledger/migrated"  # Its version is that of every value but batches; see `migration`.
 SUMMARY_KEY = "ledger/summary"
-SETTLER_HEARTBEAT_KEY = "ledger/settler"  # Rewritten during a long round of settlement. Its value is empty.
+SETTLER_HEARTBEAT_KEY = "ledger/settler"  # Rewritten while the settler's next checkpoint is late. Its value is empty.
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition, as are the next three; see `checkpoint`.
 ALLOWANCES_PREFIX = "ledger/allowances/"
 MEMBERS_PREFIX = "ledger/members/"
@@ -60,7 +60,7 @@ class Head(Struct, frozen=True, array_like=True):
     incarnation_id: bytes = b""
     write_count: int = 0  # Makes each written head unique, so a writer can tell whether a timed-out write was applied.
     sequence: int = 0
-    replay_sequence: int = 1  # Replaying the log from this batch yields all open checks.
+    replay_sequence: int = 1  # Replaying the log from this batch yields all open checks and running requests.
     oldest_check_opened_at_s: float | None = None
     is_active: bool = False
     written_at_s: float = 0.0  # Unix time, by the writer's clock.

@@ -107,18 +107,18 @@ async def _read_batches(store: Store, positions: Sequence[tuple[str, int]]) -> l
 
 
 async def replay_open_checks(
-    store: Store, writer_id: str, head: layout.Head, on_batch: Callable[[Batch, int], None] = lambda *_: None
+    store: Store, writer_id: str, head: layout.Head, on_batch: Callable[[Batch, StoredBatch], None] = lambda *_: None
 ) -> OpenChecks:
     """Return the open checks of a writer that has stopped. Its provisional checks are due from its last write.
 
-    `on_batch` receives each replayed batch with its revision.
+    `on_batch` receives each replayed batch, decoded and as stored.
     """
     checks = OpenChecks()
     sequences = {writer_id: head.replay_sequence - 1}, {writer_id: head.sequence}
     async for stored in iterate_logs(store, *sequences, REPLAY_WINDOW_SIZE):
         await asyncio.sleep(0)  # The event loop also serves streams.
         checks.apply_batch(batch := stored.decode_batch(), stored.sequence, stored.revision)
-        on_batch(batch, stored.revision)
+        on_batch(batch, stored)
         if stored.sequence == head.replay_sequence and head.first_check_id:
             for check_id in list(checks.entries)[: list(checks.entries).index(head.first_check_id)]:
                 del checks.entries[check_id]

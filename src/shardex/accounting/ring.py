@@ -5,7 +5,7 @@ The ring holds every log that has duties, in the order of writer ID. Its rules:
 - A writer watches the WATCHED_WRITER_COUNT logs that precede its own.
 - A watched log is suspect once its head has stayed unchanged for ADOPTION_TIMEOUT_S, while the observer's own writes
   succeeded. SILENT_TIMEOUT_S suffices if others have found its writer silent too. A closed log that still has open
-  checks is suspect at once.
+  checks is suspect at once. It stays suspect until its head changes.
 - A watcher adopts a suspect only after it has acquired that log's lease, and it holds one lease at a time. So a log is
   replayed once, and logs that die together go to different watchers, the least busy first.
 - A lease ends with its adoption, or ADOPTION_LEASE_DURATION_S after a watcher first saw it. It only avoids duplicate
@@ -25,7 +25,7 @@ from shardex.store.interface import Selector, Snapshot
 
 HEARTBEAT_INTERVAL_S = 1.0
 SILENT_TIMEOUT_S = 1.5 * HEARTBEAT_INTERVAL_S
-ADOPTION_LEASE_DURATION_S = 4.0
+ADOPTION_LEASE_DURATION_S = 8.0  # An adoption takes about four writes, and a loaded store may need 1 s for each.
 MAX_OBSERVATION_GAP_S = 2.5
 # A log waits for a second timeout only if this many successors died with it: 1 in 6,500 when a third of all die.
 WATCHED_WRITER_COUNT = 8
@@ -41,6 +41,7 @@ class WriterRing:
         self._watched_ids: list[str] = []  # The furthest predecessor first, because it has the fewest watchers left.
         self._fence_revision = -1
         self._changed_at_s: dict[tuple[str, int], float] = {}  # When each (writer ID, revision) was first seen.
+        self._suspect_revisions: dict[str, int] = {}  # Of the heads, by writer ID.
         self._own_write_at_s = -math.inf
 
     def list_selectors(self) -> list[Selector]:
@@ -61,18 +62,17 @@ class WriterRing:
         self.is_first = not any(heads[each].is_active for each in writer_ids[:index])
 
     def record_own_write(self, now_s: float) -> None:
-        # After a store outage or a pause of this process, the others need time to show that they are alive.
-        if now_s - self._own_write_at_s > MAX_OBSERVATION_GAP_S:
-            self._changed_at_s.clear()
+        self._reset_timers_after_gap(now_s)
         self._own_write_at_s = now_s
 
     def is_still_suspect(self, suspect: Suspect) -> bool:
-        """Return False if the head has changed, or own writes have had a gap, since `suspect` was found."""
-        return (suspect.writer_id, suspect.head_revision) in self._changed_at_s
+        return self._suspect_revisions.get(suspect.writer_id) == suspect.head_revision
 
     def find_suspects(self, snapshot: Snapshot, now_s: float) -> list[Suspect]:
         """Record the watched heads in `snapshot`, which was read at `now_s`, and return the writers to adopt."""
+        self._reset_timers_after_gap(now_s)
         previous_times_s, self._changed_at_s = self._changed_at_s, {}
+        previous_revisions, self._suspect_revisions = self._suspect_revisions, {}
         suspects = []
 
         def record_age_s(writer_id: str, revision: int) -> float:
@@ -86,6 +86,13 @@ class WriterRing:
             silence_s, lease_age_s = record_age_s(writer_id, head_revision), record_age_s(writer_id, lease_revision)
             is_leased = lease_revision > head_revision and lease_age_s < ADOPTION_LEASE_DURATION_S
             timeout_s = SILENT_TIMEOUT_S if writer_id in self.silent_ids else ADOPTION_TIMEOUT_S
-            if head.has_duties and silence_s >= timeout_s * head.is_active and not is_leased:
-                suspects.append(Suspect(writer_id, head, head_revision, lease_revision))
+            is_silent = silence_s >= timeout_s * head.is_active or previous_revisions.get(writer_id) == head_revision
+            if head.has_duties and is_silent:
+                self._suspect_revisions[writer_id] = head_revision
+                suspects += [] if is_leased else [Suspect(writer_id, head, head_revision, lease_revision)]
         return suspects
+
+    def _reset_timers_after_gap(self, now_s: float) -> None:
+        """After a store outage or a pause of this process, the others need time to show that they are alive."""
+        if now_s - self._own_write_at_s > MAX_OBSERVATION_GAP_S:
+            self._changed_at_s.clear()

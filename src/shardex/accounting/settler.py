@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import logging
-import math
 import time
 from collections.abc import Mapping
 from typing import Any
@@ -28,6 +27,7 @@ logger = logging.getLogger(__name__)
 TAKEOVER_TIMEOUT_S = 3.0  # Without a checkpoint or a heartbeat.
 STALL_TIMEOUT_S = 10.0  # Without a checkpoint.
 HEARTBEAT_INTERVAL_S = 0.5
+HEARTBEAT_DELAY_S = 1.0  # After a checkpoint.
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
 # After a rollback, no credit settles by age until nodes have had this long to return the lost convictions.
 ROLLBACK_SETTLEMENT_DELAY_S = 600.0
@@ -79,7 +79,6 @@ class Settler:
         self._aging_resumes_at_s = 0.0
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = self._heartbeat_seen_at_s = 0.0
         self._heartbeat_revision = 0
-        self._round_started_at_s = math.inf  # Of the running round.
         self._unrefunded_member_ids: set[str] = set()
         self._payer_ids: list[str] = []  # Of the checkpoint that `_unrefunded_member_ids` is from.
         self._suspended_member_ids: set[str] = set()  # As of the last round.
@@ -100,8 +99,8 @@ class Settler:
             await self._standings.write_standings(self._get_checkpoint_conditions())
 
     async def write_heartbeat(self) -> None:
-        """Tell the other settlers that a long round is running, so that they do not repeat it."""
-        if self.is_leader and get_monotonic_s() >= self._round_started_at_s + HEARTBEAT_INTERVAL_S:
+        """Tell the other settlers that the next checkpoint is only late, so that they do not repeat its round."""
+        if self.is_leader and get_monotonic_s() >= max(self._idle_at_s, self._summary_changed_at_s) + HEARTBEAT_DELAY_S:
             await self._store.transact({}, {layout.SETTLER_HEARTBEAT_KEY: b""})
 
     async def _run_rounds(self) -> None:
@@ -118,7 +117,7 @@ class Settler:
                     logger.warning("repeating the round with max_size_bytes=%d: %s", max_size_bytes, error)
                 self.is_catching_up = True
         finally:
-            self.is_catching_up, self._round_started_at_s = False, math.inf
+            self.is_catching_up = False
 
     async def _run_round(self, max_size_bytes: int) -> bool:
         """Apply batches until they total `max_size_bytes`, and return whether any remain."""
@@ -128,7 +127,6 @@ class Settler:
             await self._suspensions.refresh()
         if not self._is_round_due(snapshot):
             return False
-        self._round_started_at_s = min(self._round_started_at_s, get_monotonic_s())
         # A round that fails leaves the state ahead of the checkpoint, so the next one loads it again.
         state, self._state = self._state or await self._load_state(), None
         size_bytes, state.min_ended_at_s = 0, time.time()

@@ -235,8 +235,10 @@ class LedgerWriter:
         self._appender.require_writable()
         if len(self._queue) + len(self._unfunded_queue) >= MAX_QUEUED_REQUEST_COUNT:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
+        sequence = self._appender.head.sequence
         reservation = await self._allowances.reserve(account_id, credit)
         reservation.rollback_count, reservation.expiry_count = self.rollback_count, self._expiry_count
+        reservation.after_sequence = sequence
         return reservation
 
     async def extend_reservation(self, reservation: Reservation, credit: int) -> bool:
@@ -413,9 +415,7 @@ class LedgerWriter:
             if self._is_closed:
                 return
             try:
-                await self._commit_batch()
-                if adoption:
-                    await self._append_adoption(adoption)
+                await (self._append_adoption(adoption) if adoption else self._commit_batch())
             except AppendFencedError as error:
                 self._end_incarnation(error)
                 if not self._is_closed:
@@ -487,6 +487,8 @@ class LedgerWriter:
         for _ in batch.requests:
             queued = self._queue.popleft()
             queued.revision = revision
+            if queued.reservation:
+                queued.reservation.after_sequence = self._appender.head.sequence - 1
             if queued.is_sent:
                 self._provisional_requests[queued.record.request_id] = queued
             queued.complete_commit()
@@ -501,6 +503,11 @@ class LedgerWriter:
         batch = self._build_batch()
         batch.withdrawals, batch.pool_withdrawals = plan.credits, plan.pool_credits
         batch.pool_draws = self._allowances.take_pool_draws()
+        sequences = (each.after_sequence for each in self._allowances.reservations)
+        # The adopter's index must cover each running request. One without a recent record must not delay the archive.
+        self._appender.indexed_after_sequence = min(
+            (each for each in sequences if each >= self._carry_sequence), default=None
+        )
         self._appender.pool_generation = self._allowances.pool_draws.generation
         self._appender.recalled_account_ids = self._allowances.list_starved_account_ids()
         return batch, plan.updates
@@ -614,7 +621,6 @@ class LedgerWriter:
         """Only the append holds `_append_lock`. A writer that paused its commits would be adopted in turn."""
         await self._suspicion.wait()
         self._suspicion.clear()
-        await self._append_changes()  # It shows the ring any gap in this writer's own writes.
         for suspect in filter(self._may_adopt, self._suspects):
             if (lease_revision := await acquire_lease(self._store, suspect)) is None:
                 continue
