@@ -1,7 +1,7 @@
 """The real services under thousands of simulated members: python -m benchmarks.control_plane --help
 
-The members join, and then each of `--phases` runs. No request is sent, so the ledger's records are left to
-`benchmarks.ledger_traffic`. Each phase prints the CPU time of each role, and what the store sent to gateways by prefix.
+The members join, and then each of `--phases` runs. No request is sent, but the phase `ledger` writes the records of
+`--rate` requests/s. Each phase prints the CPU time of each role, and what the store sent to gateways by prefix.
 """
 
 import argparse
@@ -21,7 +21,8 @@ import psutil
 import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.machines.samples import fetch_counters
+from benchmarks.ledger_load import measure_ledger
+from benchmarks.machines.samples import fetch_metrics
 from benchmarks.simulated_members import COUNTER_NAMES, run_members
 from shardex.cluster.client import provision_publisher
 from shardex.cluster.description import PUBLISHER_DIRECTORY_NAME
@@ -39,9 +40,9 @@ TRAFFIC_NAMES = [f"shardex_store_{name}_total" for name in ("messages", "keys", 
 
 
 class Benchmark:
-    def __init__(self, cluster, session, member_count, arrays, processes):
-        self._cluster, self._session = cluster, session
-        self._member_count, self._arrays, self._processes = member_count, arrays, processes
+    def __init__(self, cluster, session, options, arrays, processes):
+        self._cluster, self._session, self._options = cluster, session, options
+        self._member_count, self._arrays, self._processes = options.members, arrays, processes
         self._coordinators = cluster.list_nodes(Role.COORDINATOR)
 
     async def run_join(self):
@@ -65,6 +66,9 @@ class Benchmark:
                 demand = {each: 100 * self._member_count / rank for rank, each in enumerate(manifest_ids, 1)}
                 await registry.report_demand("benchmark", demand, [])
                 await asyncio.sleep(15)
+
+    async def run_ledger(self):
+        await measure_ledger(self._cluster.operator, self._cluster.registry.store, self._options, self._measure_costs)
 
     async def run_queries(self):
         """The slowest /healthz during a query shows how long the query stalls the gateway's streams."""
@@ -158,11 +162,15 @@ class Benchmark:
 
     async def _read_counters(self):
         counters, description = collections.Counter(), self._cluster.description
-        roles = [*((str(node.role), node.pid) for node in description.nodes if node.role != Role.MEMBER)]
+        for index, node in enumerate(self._coordinators):
+            for name, process in zip(("coordinator", "settler"), _list_tree(node.pid), strict=False):
+                counters["cpu", f"{name} {index}"] = sum(process.cpu_times()[:2])
+        excluded_roles = Role.MEMBER, Role.COORDINATOR
+        roles = [*((str(node.role), node.pid) for node in description.nodes if node.role not in excluded_roles)]
         for role, pid in roles + [("simulated", process.pid) for process in self._processes]:
             counters["cpu", role] += sum(sum(process.cpu_times()[:2]) for process in _list_tree(pid))
         for node in self._cluster.list_nodes(Role.STORE):
-            counters["sent",] += (await asyncio.to_thread(fetch_counters, node))["sent_bytes"]
+            counters["sent",] += (await asyncio.to_thread(fetch_metrics, node)).get("sent_bytes", 0)
         for url in description.api_urls:
             async with self._session.get(url + "/metrics") as response:
                 for family in text_string_to_metric_families(await response.text()):
@@ -196,8 +204,12 @@ async def main():
     parser.add_argument("--coordinators", type=int, default=2)
     parser.add_argument("--gateways", type=int, default=2)
     parser.add_argument("--models", type=int, default=4)
+    parser.add_argument("--rate", type=float, default=6000, help="Requests per second in the phase `ledger`.")
+    parser.add_argument("--accounts", type=int, default=10_000)
+    parser.add_argument("--ledger-processes", type=int, default=12)
+    parser.add_argument("--ledger-duration-s", type=float, default=120)
     phase_names = ["steady", "demand", "queries", "restart", "faults"]
-    parser.add_argument("--phases", nargs="*", choices=phase_names, default=phase_names)
+    parser.add_argument("--phases", nargs="*", choices=[*phase_names, "ledger"], default=phase_names)
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
@@ -224,7 +236,7 @@ async def main():
         await asyncio.to_thread(barrier.wait)
         headers = {"Authorization": f"Bearer {cluster.description.admin_key}"}
         session = await resources.enter_async_context(aiohttp.ClientSession(headers=headers, raise_for_status=True))
-        benchmark = Benchmark(cluster, session, arguments.members, arrays, processes)
+        benchmark = Benchmark(cluster, session, arguments, arrays, processes)
         for name in ("join", *arguments.phases):
             await getattr(benchmark, f"run_{name}")()
 

@@ -11,6 +11,7 @@ import asyncio
 import bisect
 import collections
 import contextvars
+import copy
 import gc
 import itertools
 import math
@@ -23,7 +24,7 @@ from pathlib import Path
 import pytest
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import encode_state
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import LedgerWriter
 from shardex.errors import InsufficientCreditError, UnavailableError
@@ -32,9 +33,9 @@ from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT, SettlementBatch
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
-from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
+from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT
 from shardex.model.job import Sampling
-from shardex.store.interface import Snapshot, get_key_range, split_into_batches
+from shardex.store.interface import Snapshot, get_key_range
 from shardex.testing.workloads import LENGTH_SIGMA, WORKLOADS
 from tests.accounting import simulation
 
@@ -173,15 +174,22 @@ class Population:
         route = [member_ids[index * HOLDER_COUNT + random.randrange(HOLDER_COUNT)] for index in range(BLOCK_COUNT)]
         return Stream(request_id, random.choices(self.account_ids, cum_weights=self._weights)[0], manifest_id, route)
 
+    def select_gateways(self, gateway_indexes):
+        """Return the population of only these gateways, which get the indexes from 0."""
+        selected, partitions = copy.copy(self), enumerate(self._partitions)
+        selected._partitions = [each for index, each in partitions if index % self._gateway_count in gateway_indexes]
+        selected._gateway_count = len(gateway_indexes)
+        return selected
+
     async def write_checkpoint(self, store):
-        """Write the state of a co-op that has run for long, without credit."""
-        state, batch_count = LedgerState(), SETTLEMENT_JOB_COUNT // MAX_SETTLEMENT_BATCH_JOB_COUNT
+        """Add the members as if they had run for long, without credit. The ledger must be idle."""
+        state = decode_state(await store.read(*CHECKPOINT_SELECTORS))
+        batch_count = SETTLEMENT_JOB_COUNT // MAX_SETTLEMENT_BATCH_JOB_COUNT
         for member_id in self.member_ids:
             job_counts = [*[MAX_SETTLEMENT_BATCH_JOB_COUNT] * batch_count, random.randrange(250)]
             times_s = (int(time.time()) - random.randrange(100) for _ in job_counts)
             state.members[member_id].settlement_batches = list(map(SettlementBatch, [0] * 9, times_s, job_counts))
-        for puts in split_into_batches(encode_state(state, "", 0)):
-            await store.transact({}, puts)
+        await store.transact({}, encode_state(state, "", 0))
 
 
 class Load:
