@@ -29,6 +29,7 @@ class LocalClusterOptions(Struct, frozen=True):
     gateway_count: int | None = None  # 1.
     coordinator_count: int | None = None  # 1 on SQLite, 2 on etcd.
     replica_count: int | None = None  # 1 on SQLite, 2 on etcd.
+    site_count: int = 1  # Above 1, the services of each role are at `site-0`, `site-1` and so on, in turn.
     store: Literal["sqlite", "etcd"] = "sqlite"
     drift: float = 1e-6
     replica_budget: float | None = None  # The setting in the store, which `configure` changes.

@@ -63,6 +63,8 @@ def provision_services(
             saved = _read_saved_config(directory)
             settings = compute_service_limits(role, count) | options.node_settings
             settings["listen_port"] = ports.allocate_port(saved.get("listen_port", 0))
+            if options.site_count > 1:
+                settings["site"] = f"site-{index % options.site_count}"
             if role == Role.REPLICA:
                 settings = compute_check_limits(options.node_settings) | settings
             if role == Role.GATEWAY:
