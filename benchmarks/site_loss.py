@@ -8,6 +8,7 @@ import asyncio
 import collections
 import os
 import signal
+import sys
 import tempfile
 from pathlib import Path
 
@@ -87,7 +88,7 @@ async def main() -> None:
     parser.add_argument("--no-resume", action="store_true")
     parser.add_argument("--data-dir", type=Path, help="Keep the logs in this directory.")
     arguments = parser.parse_args()
-    os.environ["PYTHONPATH"] = str(Path(__file__).parent)
+    os.environ["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).parent), *sys.path])
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(
             arguments.data_dir or Path(directory),
@@ -99,7 +100,7 @@ async def main() -> None:
             site_count=SITE_COUNT,
             store="etcd",
             behaviors=((arguments.members, "site_loss:DelayedWrites"),),
-            node_settings={"drafting": "off"},
+            node_settings={"drafting": "off", "token_interval_s": 1.0},  # Admission takes the delay for load.
         )
         async with start_local_cluster(options) as cluster:
             description, processes, fault_at_s = cluster.description, [], arguments.duration_s / 2

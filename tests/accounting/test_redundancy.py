@@ -10,13 +10,16 @@ import types
 from unittest import mock
 
 from shardex.accounting import archive_host, archiver, layout, log
+from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.service import SettlementMetrics
+from shardex.clock import get_monotonic_s
 from shardex.registry.records import ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from tests.accounting.simulation import simulate
 from tests.accounting.test_archive import archive_requests, assert_requests_pending, count_copies
 from tests.ledger.builders import create_job
+from tests.virtual_time import run_in_virtual_time
 
 
 def place_hosts(cooperative, machines, sites=("",) * 4):
@@ -183,3 +186,14 @@ async def test_receipts_archived_under_a_slow_clock_are_kept_after_its_correctio
     await assert_requests_pending(cooperative, request_ids)
     await asyncio.sleep(200)
     assert count_copies(cooperative.hosts.values()) == set()
+
+
+@run_in_virtual_time
+async def test_silent_holder_delays_one_search_briefly_and_no_later_one():
+    hosts = {
+        "silent": types.SimpleNamespace(execute_request=lambda _: asyncio.Event().wait()),
+        "running": types.SimpleNamespace(execute_request=mock.AsyncMock(return_value="found")),
+    }
+    client, started_at_s = ArchiveClient(None, dict, hosts), get_monotonic_s()
+    assert [await client.call_any_host(hosts, None, 0.5) for _ in range(40)] == ["found"] * 40
+    assert 0.5 <= get_monotonic_s() - started_at_s < 1

@@ -29,7 +29,7 @@ class Simulation:
             if not self.has_store:
                 self.tracker.restart_timeouts()
             self.states = states = self.tracker.advance_tick(
-                self.heartbeats, self.cut_off_ids & {*self.owners.values()}
+                self.heartbeats, self.cut_off_ids & {*self.owners.values()}, self.sites
             )
             partitions = {key: PartitionRecord("model", owner_id) for key, owner_id in self.owners.items()}
             sizes, gateways = dict.fromkeys(partitions, 12), (states.up_ids, states.stable_ids, self.busy_ids)
@@ -180,6 +180,23 @@ def test_partitions_of_a_lost_gateway_go_to_another_site():
     simulation.sites = dict(zip(simulation.heartbeats, "aaab", strict=True))
     simulation.kill_gateway("gateway-0")
     assert simulation.run_for(1).count_partitions() == [0, 2, 2, 4]
+
+
+@pytest.mark.parametrize(("silent_count", "is_moved"), [(1, False), (2, True), (4, False)])
+def test_silent_site_loses_its_partitions_early_unless_most_gateways_are_silent(silent_count, is_moved):
+    simulation = Simulation(6)
+    simulation.sites = dict(zip(simulation.heartbeats, "aabbcc", strict=True))
+    simulation.heartbeats |= dict.fromkeys(list(simulation.heartbeats)[:silent_count])
+    assert simulation.run_for(2).move_count == 0
+    assert simulation.run_for(1).move_count == 2 * is_moved
+
+
+def test_model_at_one_site_gets_a_partition_at_another_and_keeps_it():
+    simulation = Simulation(3, (1.0, 1.0))
+    simulation.sites = dict(zip(simulation.heartbeats, "aab", strict=True))
+    assert simulation.run_for(1).count_partitions()[2] == 1
+    simulation.busy_ids = set(simulation.heartbeats)
+    assert simulation.run_for(300).move_count == 1
 
 
 def test_gateway_with_part_of_a_core_loses_its_partitions_and_is_tried_ever_more_rarely():

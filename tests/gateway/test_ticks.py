@@ -94,7 +94,7 @@ async def test_busy_event_loop_doubles_the_tick(cpu_share, expected_s):
 async def test_busy_front_end_sends_a_heartbeat_per_tick_and_keeps_its_lease(cpu_share, lag_s, expected_gap_s):
     """`lag_s` is how late the front end's timers fire."""
     ticks.time.thread_time = lambda: cpu_share * get_monotonic_s()
-    times_s, links = [], SchedulerLinks(mock.MagicMock(node_id="front end"), mock.Mock())
+    times_s, links = [], SchedulerLinks(mock.MagicMock(node_id="front end"), mock.Mock(), mock.Mock())
     (link := links.get_link("scheduler")).streams = dict.fromkeys(range(500))
 
     def answer_heartbeat(heartbeat):

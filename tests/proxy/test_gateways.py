@@ -28,7 +28,10 @@ class Gateways:
             if isinstance(status := self.states[gateway.url], int):
                 return status
             joiner.add_bytes(b"id: 0:1.a\n\n")
-            await asyncio.sleep(duration_s)
+            for _ in range(2 * int(duration_s)):
+                await asyncio.sleep(0.5)
+                await self._wait_if_hung(gateway.url)
+                gateway.silent_tick_count = 0  # A token has arrived.
             if self.states[gateway.url] == "crashing":
                 raise DisconnectedError(gateway.url)
             await self._wait_if_hung(gateway.url)
@@ -58,12 +61,34 @@ def get_time_s():
     return asyncio.get_running_loop().time()
 
 
+@pytest.mark.parametrize(("age_s", "min_delay_s", "max_delay_s"), [(0, 1, 1.8), (20.1, 2.5, 3.5)])
 @run_in_virtual_time
-async def test_silent_gateway_loses_its_held_requests_after_3_s():
-    async with open_gateways(a="hung", b="up") as gateways:
-        started_at_s = get_time_s()
-        assert await gateways.send_request() == 200 and 2.5 < get_time_s() - started_at_s < 3.5
-        assert gateways.requests == [("a", None), ("b", "0:1.a")]
+async def test_silent_gateway_loses_its_young_requests_before_its_old_ones(age_s, min_delay_s, max_delay_s):
+    async with open_gateways(a="up", b="up") as gateways:
+        request = asyncio.create_task(gateways.send_request(duration_s=30))
+        await asyncio.sleep(age_s)
+        gateways.states["a"], hung_at_s = "hung", get_time_s()
+        while len(gateways.requests) < 2:
+            await asyncio.sleep(0.01)
+        assert min_delay_s < get_time_s() - hung_at_s < max_delay_s
+        assert await request == 200 and gateways.requests == [("a", None), ("b", "0:1.a")]
+
+
+@pytest.mark.parametrize("seed", range(0, 90, 9))
+@run_in_virtual_time
+async def test_interrupted_request_skips_the_idle_gateways_that_were_lost_with_its_own(seed):
+    async with open_gateways(**dict.fromkeys("abcdefgh", "hung"), i="up") as gateways:
+        assert await gateways.send_request(seed) == 200
+        assert [url for url, _ in gateways.requests] == ["a", "i"]
+
+
+@run_in_virtual_time
+async def test_redirected_request_reaches_another_site_in_few_tries():
+    states = {str(index): 421 if index < 50 else "up" for index in range(100)}
+    async with open_gateways(**states) as gateways:
+        for seed in range(0, 20_000, 100):
+            assert await gateways.send_request(seed) == 200
+        assert len(gateways.requests) < 3.3 * 200
 
 
 @pytest.mark.parametrize("state", ["slow", "unready", "draining"])

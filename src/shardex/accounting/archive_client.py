@@ -6,7 +6,7 @@ import logging
 import math
 import random
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from shardex.accounting.archive_host import ArchiveHost, WriteSegment
 from shardex.clock import get_monotonic_s
@@ -44,6 +44,7 @@ class ArchiveClient:
         self._connections: dict[str, Connection] = {}
         self._connect_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._unreachable_since_s: dict[str, float] = {}
+        self._slow_calls: dict[asyncio.Task[Any], str] = {}  # The host of each call that no caller awaits any more.
 
     def list_host_ids(self) -> list[str]:
         return sorted({*self._local_hosts, *self._get_services()})
@@ -76,22 +77,39 @@ class ArchiveClient:
         self._unreachable_since_s.pop(host_id, None)
         return response
 
-    async def call_any_host(self, holder_ids: Collection[str], request: Request[ResponseT]) -> ResponseT:
+    async def call_any_host(
+        self, holder_ids: Collection[str], request: Request[ResponseT], hedge_delay_s: float | None = None
+    ) -> ResponseT:
         """Return the first response of a segment's holders or, since a repair may have moved it, of another host.
 
+        The next host is also asked after `hedge_delay_s`, and later calls prefer it until the slower call has ended.
         Raise SegmentLostError only if every holder that is still registered answers that it lacks the segment.
         """
         host_ids, errors = self.list_host_ids(), []
         host_ids = [each for each in host_ids if each in holder_ids or self.is_reachable(each)]
         random.shuffle(host_ids)
-        for host_id in sorted(host_ids, key=lambda each: (each not in holder_ids, not self.is_reachable(each))):
-            try:
-                return await self.call_host(host_id, request)
-            except NotFoundError:
-                continue
-            except UnavailableError as error:
-                if host_id in holder_ids:
-                    errors.append(f"node_id={host_id}: {error}")
+        host_ids.sort(
+            key=lambda each: (each not in holder_ids, not self.is_reachable(each), each in self._slow_calls.values())
+        )
+        calls: dict[asyncio.Task[ResponseT], str] = {}
+        try:
+            while host_ids or calls:
+                if host_ids:
+                    host_id = host_ids.pop(0)
+                    calls[asyncio.create_task(self.call_host(host_id, request))] = host_id
+                for call in (await asyncio.wait(calls, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    host_id = calls.pop(call)
+                    try:
+                        return call.result()
+                    except NotFoundError:
+                        continue
+                    except UnavailableError as error:
+                        if host_id in holder_ids:
+                            errors.append(f"node_id={host_id}: {error}")
+        finally:
+            self._slow_calls.update(calls)
+            for call in calls:
+                call.add_done_callback(self._end_slow_call)
         if errors:
             raise UnavailableError(f"no holder of an archive segment answered: {'; '.join(errors)}")
         raise SegmentLostError("every copy of an archive segment is lost")
@@ -122,6 +140,11 @@ class ArchiveClient:
 
         await asyncio.gather(*(write_copy() for _ in range(copy_count)))
         return selected_ids
+
+    def _end_slow_call(self, call: asyncio.Task[Any]) -> None:
+        del self._slow_calls[call]
+        if not call.cancelled():
+            call.exception()  # Marks it as retrieved.
 
     async def _call_remote_host(self, host_id: str, request: Request[ResponseT], timeout_s: float) -> ResponseT:
         try:

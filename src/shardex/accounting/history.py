@@ -26,6 +26,9 @@ from shardex.store.interface import Selector, Snapshot, Store
 logger = logging.getLogger(__name__)
 
 NEARBY_BATCH_COUNT = 6  # Read first: a short request ends within this many batches of its start.
+HEDGE_DELAY_S = (
+    0.5  # The end of a stream waits for this search when a site is lost, and so may its segments' holders be.
+)
 
 
 async def read_page(store: Store, page: layout.CatalogPage) -> list[layout.Segment]:
@@ -195,4 +198,4 @@ class History:
                     yield segment
 
     async def _search_segment(self, segment: layout.Segment, query: RequestQuery) -> list[LoggedRequest]:
-        return await self._archive.call_any_host(segment.holder_ids, SearchSegment(segment.name, query))
+        return await self._archive.call_any_host(segment.holder_ids, SearchSegment(segment.name, query), HEDGE_DELAY_S)

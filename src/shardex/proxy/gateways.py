@@ -6,11 +6,12 @@ The proxy, `shardex chat` and the load generator share this, and each brings its
   and gets a new request only once all others were tried. So does one that says it is not ready, unless most say so:
   the rest could not take their load.
 - A lost machine closes no connection. So a gateway that has sent nothing for HANG_TICK_COUNT ticks, and owes a probe,
-  loses its held requests to the others.
+  loses its held requests to the others. Young requests have no slack for that wait, and leave sooner.
+- The other gateways of its site may be lost too. So an interrupted request prefers one that has just sent something.
 - A new request tries each gateway once, and gives up after MAX_REFUSAL_COUNT answers of 503. An interrupted one keeps
   trying for as long as its stream is held.
 - A stream survives the loss of its front end or of its scheduler, but not of both. So a gateway that would share its
-  machine with the scheduler may send a held request on, with 421, while another gateway is healthy.
+  site with the scheduler may send a held request on, with 421, while another gateway is healthy.
 """
 
 import asyncio
@@ -29,11 +30,13 @@ PROBE_PATH = "/readyz"
 TICK_S = 0.25  # Ticks are counted and not timed, so that a pause of this process moves no request.
 PROBE_TICK_COUNT = 4  # Between probes.
 IDLE_PROBE_TICK_COUNT = 20  # Between the probes of an unhealthy gateway without requests.
-SLOW_TICK_COUNT = 4
+SLOW_TICK_COUNT = 3
+MIN_HANG_TICK_COUNT = 5
+MAX_AGE_PER_SILENT_TICK = 4  # In ticks, of a request that leaves before HANG_TICK_COUNT.
 HANG_TICK_COUNT = 12
 PROBE_TIMEOUT_TICK_COUNT = 80  # The requests of a silent gateway then end, even if no other is healthy.
 MAX_REFUSAL_COUNT = 3  # Most causes of a 503 are the same at every gateway.
-MAX_REDIRECT_COUNT = 3
+MAX_REDIRECT_COUNT = 16  # With two sites, one request in 65,536 then stays at its scheduler's.
 MAX_INTERRUPTION_COUNT = 64
 RESUME_TIMEOUT_S = 30.0
 MIN_RETRY_DELAY_S = 0.05
@@ -72,7 +75,7 @@ class Gateway:
         self.silent_tick_count = 0  # Whoever receives bytes from it sets this to 0.
         self.idle_tick_count = 0  # Since its last probe began.
         self.probe: asyncio.Task[None] | None = None
-        self.timeouts: set[asyncio.Timeout] = set()  # Of its held requests.
+        self.timeouts: dict[asyncio.Timeout, int] = {}  # Of its held requests, with the tick at which each began.
 
 
 class GatewayPool:
@@ -81,6 +84,7 @@ class GatewayPool:
     def __init__(self, urls: Iterable[str], probe_gateway: Callable[[str], Awaitable[int]]) -> None:
         self._gateways = [Gateway(url) for url in dict.fromkeys(urls)]
         self._probe_gateway = probe_gateway
+        self._tick_count = 0
 
     async def __aenter__(self) -> Self:
         self._timer = asyncio.get_running_loop().call_later(TICK_S, self._check_gateways)
@@ -135,7 +139,7 @@ class GatewayPool:
         tried: set[Gateway] = set()
         redirected: list[Gateway] = []  # They may be tried again, without REDIRECT_HEADER.
         error: ConnectError | None = None
-        while gateway := self._select_gateway(seed, tried, redirected):
+        while gateway := self._select_gateway(seed, tried, redirected, bool(joiner.interruption_count)):
             headers = joiner.get_headers()
             if (
                 is_held
@@ -160,16 +164,22 @@ class GatewayPool:
             raise ConnectError(f"no gateway is reachable: {error}")
         return HTTPStatus.SERVICE_UNAVAILABLE
 
-    def _select_gateway(self, seed: int, tried: set[Gateway], redirected: list[Gateway]) -> Gateway | None:
+    def _select_gateway(
+        self, seed: int, tried: set[Gateway], redirected: list[Gateway], is_interrupted: bool
+    ) -> Gateway | None:
         gateway = self._gateways[seed % len(self._gateways)]
-        if gateway.is_healthy and gateway.is_ready and not (tried or redirected):
+        if gateway.is_healthy and gateway.is_ready and not (tried or redirected or is_interrupted):
             return gateway
         candidates = [each for each in self._gateways if each not in tried]
         healthy = [each for each in candidates if each.is_healthy]
         if 2 * len(ready := [each for each in healthy if each.is_ready]) >= len(healthy):
             healthy = ready
         candidates = [each for each in healthy if each not in redirected] or healthy or candidates
-        return candidates[seed // len(self._gateways) % len(candidates)] if candidates else None
+        if is_interrupted:
+            candidates = [each for each in candidates if each.silent_tick_count < PROBE_TICK_COUNT] or candidates
+        # Each further try draws again, because neighbours in the list often share a site.
+        number = hash((seed, len(tried), len(redirected))) if tried or redirected else seed // len(self._gateways)
+        return candidates[number % len(candidates)] if candidates else None
 
     async def _try_gateway(self, gateway: Gateway, send: Send, headers: dict[str, str], is_held: bool) -> int:
         gateway.request_count += 1
@@ -177,7 +187,7 @@ class GatewayPool:
         try:
             async with timeout:
                 if is_held:
-                    gateway.timeouts.add(timeout)
+                    gateway.timeouts[timeout] = self._tick_count
                 return await send(gateway, headers)
         except TimeoutError:
             raise DisconnectedError(f"{gateway.url} does not answer") from None
@@ -186,29 +196,47 @@ class GatewayPool:
             raise
         finally:
             gateway.request_count -= 1
-            gateway.timeouts.discard(timeout)
+            gateway.timeouts.pop(timeout, None)
 
     def _check_gateways(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(TICK_S, self._check_gateways)
+        self._tick_count += 1
         for gateway in self._gateways:
             gateway.idle_tick_count += 1
             if gateway.probe:
                 gateway.silent_tick_count += 1
                 self._check_probe(gateway, gateway.probe)
-            elif gateway.request_count or not (gateway.is_healthy and gateway.is_ready):
-                gateway.silent_tick_count = min(gateway.silent_tick_count + 1, PROBE_TICK_COUNT)
-                if gateway.idle_tick_count >= (PROBE_TICK_COUNT if gateway.request_count else IDLE_PROBE_TICK_COUNT):
-                    gateway.idle_tick_count, gateway.probe = 0, asyncio.create_task(self._run_probe(gateway))
+                continue
+            gateway.silent_tick_count = min(gateway.silent_tick_count + 1, PROBE_TICK_COUNT)
+            is_probed = gateway.request_count or not (gateway.is_healthy and gateway.is_ready)
+            if is_probed and gateway.idle_tick_count >= (
+                PROBE_TICK_COUNT if gateway.request_count else IDLE_PROBE_TICK_COUNT
+            ):
+                self._start_probe(gateway)
+
+    def _start_probe(self, gateway: Gateway) -> None:
+        gateway.idle_tick_count, gateway.probe = 0, asyncio.create_task(self._run_probe(gateway))
 
     def _check_probe(self, gateway: Gateway, probe: asyncio.Task[None]) -> None:
-        gateway.is_healthy &= gateway.idle_tick_count < SLOW_TICK_COUNT
+        if gateway.idle_tick_count == SLOW_TICK_COUNT - 1 and gateway.is_healthy and gateway.timeouts:
+            for other in self._gateways:  # Its requests may need one of them soon.
+                if not (other.probe or other.request_count) and other.silent_tick_count >= PROBE_TICK_COUNT:
+                    self._start_probe(other)
+        if gateway.idle_tick_count < SLOW_TICK_COUNT:
+            return
+        gateway.is_healthy, silent_count = False, gateway.silent_tick_count
         if gateway.idle_tick_count >= PROBE_TIMEOUT_TICK_COUNT:
             probe.cancel()
-        if gateway.silent_tick_count >= HANG_TICK_COUNT and (
-            gateway.silent_tick_count >= PROBE_TIMEOUT_TICK_COUNT or any(each.is_healthy for each in self._gateways)
+        if silent_count >= MIN_HANG_TICK_COUNT and (
+            silent_count >= PROBE_TIMEOUT_TICK_COUNT or any(each.is_healthy for each in self._gateways)
         ):
-            while gateway.timeouts:
-                gateway.timeouts.pop().reschedule(0)
+            for timeout, start_tick in list(gateway.timeouts.items()):
+                if (
+                    silent_count >= HANG_TICK_COUNT
+                    or self._tick_count - start_tick < MAX_AGE_PER_SILENT_TICK * silent_count
+                ):
+                    del gateway.timeouts[timeout]
+                    timeout.reschedule(0)
 
     async def _run_probe(self, gateway: Gateway) -> None:
         try:

@@ -8,6 +8,9 @@ Time is counted in this coordinator's ticks, so that its own pause or overload m
 | suspect | after SUSPECT_AFTER_S without one, and at this coordinator's start | stay | no |
 | down | after DOWN_AFTER_S without one; sooner if it stops, or its connection closes | move | no |
 
+One gateway may stall, but several at once rarely do. So those of a site that is wholly silent, while most gateways are
+heard, are down after SITE_DOWN_AFTER_S.
+
 A gateway that most of its members cannot reach is also down. It is tried again after a delay, as it then has none.
 
 A gateway that is up is **lagging** once its event loop has been late for LAGGING_AFTER_S. It
@@ -16,9 +19,10 @@ Moves only make a general overload worse. So at most MAX_SLOW_SHARE of the gatew
 within OVERLOAD_MEMORY_S after more than that share were late.
 """
 
+import collections
 import dataclasses
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
 from shardex.node.messages import HEARTBEAT_INTERVAL_S, SchedulerState
@@ -27,6 +31,7 @@ from shardex.registry.records import OutageCause
 TICK_INTERVAL_S = 0.25
 SUSPECT_AFTER_S = 3 * HEARTBEAT_INTERVAL_S
 DOWN_AFTER_S = 5.0
+SITE_DOWN_AFTER_S = 2.5
 CLOSED_DOWN_AFTER_S = 0.5  # A running gateway redials within 0.1 s.
 UNREACHABLE_DOWN_AFTER_S = 6.0
 UNREACHABLE_RETRY_DELAY_S = 30.0
@@ -92,7 +97,9 @@ class LivenessTracker:
                 gateway.ready_at_s = self.now_s - SUSPECT_AFTER_S
             gateway.reached_at_s = self.now_s
 
-    def advance_tick(self, gateway_ids: Iterable[str], unreachable_ids: Container[str]) -> GatewayStates:
+    def advance_tick(
+        self, gateway_ids: Iterable[str], unreachable_ids: Container[str], sites: Mapping[str, str] | None = None
+    ) -> GatewayStates:
         """`gateway_ids` are the registered gateways. Most members of those in `unreachable_ids` cannot reach them."""
         self.now_s = now_s = self.now_s + TICK_INTERVAL_S
         self._gateways = {each: self._get_gateway(each) for each in gateway_ids}
@@ -101,13 +108,13 @@ class LivenessTracker:
         if 2 * len(closed) > len(self._gateways):
             for gateway in closed:
                 gateway.closed_at_s = math.inf
-        states = GatewayStates([], set(), {}, set(), set())
+        states, lost_ids = GatewayStates([], set(), {}, set(), set()), self._find_lost_sites(sites or {})
         for gateway_id, gateway in self._gateways.items():
             if gateway_id not in unreachable_ids or gateway.cause:
                 gateway.reached_at_s = now_s
             is_ready = gateway.state == SchedulerState.READY and now_s - gateway.ready_at_s <= SUSPECT_AFTER_S
             is_up = is_ready and gateway.closed_at_s is None and now_s >= gateway.excluded_until_s
-            if cause := self._find_cause(gateway) or (None if is_up else gateway.cause):
+            if cause := self._find_cause(gateway, gateway_id in lost_ids) or (None if is_up else gateway.cause):
                 self._record_outage(gateway)
                 states.outage_causes[gateway_id] = cause
             elif is_up:
@@ -143,13 +150,24 @@ class LivenessTracker:
             self._gateways[gateway_id] = _Gateway(ready_at_s=self.now_s, reached_at_s=self.now_s)
         return self._gateways[gateway_id]
 
-    def _find_cause(self, gateway: _Gateway) -> OutageCause | None:
+    def _find_lost_sites(self, sites: Mapping[str, str]) -> set[str]:
+        """Return the IDs of their gateways. `sites` is by gateway ID."""
+        silent_ids = {key for key, each in self._gateways.items() if self.now_s - each.heard_at_s > SUSPECT_AFTER_S}
+        if 2 * len(silent_ids) > len(self._gateways):
+            return set()
+        gateway_counts, silent_counts = (
+            collections.Counter(sites.values()),
+            collections.Counter(map(sites.get, silent_ids)),
+        )
+        return {key for key, site in sites.items() if silent_counts[site] == gateway_counts[site] > 1}
+
+    def _find_cause(self, gateway: _Gateway, is_site_lost: bool) -> OutageCause | None:
         now_s = self.now_s
         if gateway.state == SchedulerState.STOPPING:
             return OutageCause.STOPPED
         if gateway.closed_at_s is not None and now_s - gateway.closed_at_s > CLOSED_DOWN_AFTER_S:
             return OutageCause.SILENT
-        if now_s - gateway.ready_at_s > DOWN_AFTER_S:
+        if now_s - gateway.ready_at_s > (SITE_DOWN_AFTER_S if is_site_lost and gateway.state else DOWN_AFTER_S):
             is_heard = gateway.state and now_s - gateway.heard_at_s <= SUSPECT_AFTER_S
             return OutageCause.UNREADY if is_heard else OutageCause.SILENT
         if now_s - gateway.reached_at_s > UNREACHABLE_DOWN_AFTER_S:

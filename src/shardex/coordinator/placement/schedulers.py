@@ -8,6 +8,7 @@
   partition makes two in quick succession.
 - Members follow demand within seconds, which evens most loads out. So an imbalance moves a partition only once it has
   lasted, or if a gateway has no member; see journal/partitions-at-scale.md.
+- A model whose partitions are all at one site gets one at another, so that the loss of a site does not stop it.
 - A gateway that returns gets its own partitions back, since their members are one another's standbys.
 """
 
@@ -72,7 +73,19 @@ class _Plan:
         self.moves: dict[str, str] = {}
         self.loads = sum_scheduler_loads(state.partitions, state.loads, state.up_ids)
         self.sizes = sum_scheduler_loads(state.partitions, state.sizes, state.up_ids)
+        self.model_keys = collections.defaultdict[str, list[str]](list)  # Of partitions with members, by manifest ID.
+        for key, partition in state.partitions.items():
+            self.model_keys[partition.manifest_id] += [key] * bool(state.sizes[key])
         self._state = state
+
+    def list_sites(self, keys: Iterable[str]) -> set[str | None]:
+        state = self._state
+        return {state.sites.get(self.moves.get(key) or state.partitions[key].scheduler_id) for key in keys}
+
+    def would_gather_model(self, key: str, receiver_id: str) -> bool:
+        """Return whether the move would take the model of partition `key` from two sites to one."""
+        keys, site = self.model_keys[self._state.partitions[key].manifest_id], self._state.sites.get(receiver_id)
+        return self.list_sites([key]) != {site} == self.list_sites(each for each in keys if each != key)
 
     def select_successor(self, key: str) -> str:
         """The other gateways of a site may be the next to fail, or to be stopped."""
@@ -119,6 +132,7 @@ class SchedulerAssigner:
             self._origins.setdefault(key, (state.partitions[key].scheduler_id, now_s))
         if not lost_keys:
             self._return_partitions(state, plan)
+            self._separate_sites(state, plan)
             self._balance_loads(state, plan, now_s)
             self._moved_at_s |= dict.fromkeys(plan.moves, now_s)
         return plan.moves
@@ -130,6 +144,15 @@ class SchedulerAssigner:
                 del self._origins[key]
                 if plan.loads[origin_id] + state.loads[key] < plan.loads[owner_id]:
                     plan.add_move(key, origin_id)
+
+    def _separate_sites(self, state: AssignmentInput, plan: _Plan) -> None:
+        for keys in plan.model_keys.values():
+            if len(keys) < 2 or len(sites := plan.list_sites(keys)) > 1 or not self._moved_at_s.keys().isdisjoint(keys):
+                continue
+            if receiver_ids := [
+                each for each in plan.loads if each in state.stable_ids and state.sites.get(each) not in sites
+            ]:
+                plan.add_move(max(keys, key=state.sizes.__getitem__), min(receiver_ids, key=plan.loads.__getitem__))
 
     def _balance_loads(self, state: AssignmentInput, plan: _Plan, now_s: float) -> None:
         loads, receiver_ids = plan.loads, [each for each in state.up_ids if each in state.stable_ids]
@@ -155,5 +178,9 @@ class SchedulerAssigner:
             )
             is_needed = donor_id in state.busy_ids or plan.sizes[receiver_id] < MIN_MEMBER_SHARE * mean_size
             keys = [key for key in movable_keys[donor_id] if state.loads[key] <= MAX_MOVED_SHARE_OF_GAP * gap]
-            if keys and is_uneven and is_needed:
+            if (
+                is_uneven
+                and is_needed
+                and (keys := [key for key in keys if not plan.would_gather_model(key, receiver_id)])
+            ):
                 plan.add_move(min(keys, key=lambda key: abs(state.loads[key] - gap / 2)), receiver_id)

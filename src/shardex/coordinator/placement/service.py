@@ -40,7 +40,8 @@ IDLE_ROUND_INTERVAL_S = 1.05  # While the registry is unchanged. Just over the p
 MAX_PLANNING_SHARE = 0.05
 HEARTBEAT_INTERVAL_S = 1.0
 LEADERSHIP_POLL_INTERVAL_S = 0.5
-TAKEOVER_AFTER_S = 6.0  # A gateway that fails with the leader must be replaced within 10 s.
+TAKEOVER_AFTER_S = 6.0
+URGENT_TAKEOVER_AFTER_S = 3.0  # While a gateway that is down has partitions: it may have failed with the leader.
 PRESENCE_TIMEOUT_S = 2.0
 MAX_PRESENCE_AGE_S = 30.0
 # The planner's clock advances by at most this per round, so that no stall here or in the store ages a member.
@@ -121,7 +122,9 @@ class PlacementService:
             if (latest_revision := max(row[1] for row in rows.values())) != self._leader_revision:
                 self._leader_revision, self._leader_changed_at_s = latest_revision, now_s
                 return None
-            if now_s - self._leader_changed_at_s < TAKEOVER_AFTER_S:
+            down_ids = self.takeover.states.outage_causes
+            is_urgent = any(each.scheduler_id in down_ids for each in self._registry.partitions.rows.values())
+            if now_s - self._leader_changed_at_s < (URGENT_TAKEOVER_AFTER_S if is_urgent else TAKEOVER_AFTER_S):
                 return None
         if new_revision := await self._leader.compare_and_swap(_LEADER_KEY, revision, self._node.node_id):
             logger.info("this coordinator now runs placement")

@@ -79,10 +79,9 @@ class TakeoverService:
             await asyncio.sleep(TICK_INTERVAL_S)
             if get_monotonic_s() - self.store_used_at_s > STORE_SILENCE_S:
                 self._liveness.restart_timeouts()
-            gateway_ids = [service.address.node_id for service in self._registry.list_services(Role.GATEWAY)]
-            leadership = self.leadership
+            sites, leadership = map_gateway_sites(self._registry), self.leadership
             slow_ids = self.states.slow_ids
-            self.states = self._liveness.advance_tick(gateway_ids, leadership.unreachable_ids if leadership else ())
+            self.states = self._liveness.advance_tick(sites, leadership.unreachable_ids if leadership else (), sites)
             for each in self.states.slow_ids - slow_ids:
                 logger.warning("gateway node_id=%s is slow: cpu_share=%.2f", each, self._cpu_shares[each])
             weight = -math.expm1(-TICK_INTERVAL_S / DEMAND_TIME_CONSTANT_S)

@@ -349,11 +349,21 @@ class CompletionRoutes:
             sink.stop_pausing()  # As for any continuation.
         prompts = [] if index else prepared.prompts
         sizes = [(len(ids), max_tokens if choice.is_fully_verified else 1) for ids, max_tokens in prompts]
+        was_attaching = choice.is_attaching
+
+        def separate_halves(started_link: SchedulerLink) -> None:
+            transport = response.request.transport
+            if prepared.held and transport and self._holds.should_move_client(prepared.held, started_link):
+                transport.abort()
+
+        def set_request_id(request_id: str, has_started: bool) -> None:
+            response.set_request_id(index, choice, request_id, has_started)
+            if has_started and not was_attaching:
+                separate_halves(link)
+
         try:
             try:
-                record: RequestRecord | None = await link.generate(
-                    choice, sink, sizes, functools.partial(response.set_request_id, index, choice)
-                )
+                record: RequestRecord | None = await link.generate(choice, sink, sizes, set_request_id)
             except StreamInterruptedError as interruption:
                 is_resumed = response.cursor and response.cursor.has_events
                 # Otherwise the whole request can still be repeated.
@@ -368,7 +378,8 @@ class CompletionRoutes:
                 )
                 require_running = functools.partial(self._dispatcher.require_running, prepared.manifest)
                 self._metrics.continued_streams.inc()
-                record = await ContinuedChoice(choice, sink, dispatch, require_running).generate(interruption)
+                continued = ContinuedChoice(choice, sink, dispatch, require_running, separate_halves)
+                record = await continued.generate(interruption)
             if stream and not token_stream:  # First, because `finish_output` reports the choice's charge.
                 self._trust.require(prepared.manifest)
             last_bytes = await sink.output.finish_output(record)

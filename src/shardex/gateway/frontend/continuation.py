@@ -9,6 +9,7 @@
 """
 
 import asyncio
+import functools
 import random
 from collections.abc import Awaitable, Callable
 
@@ -37,11 +38,18 @@ class ContinuedChoice:
     """`dispatch` tries the model's schedulers, until its argument raises no refusal.
 
     `require_running` raises an error if this gateway is stopping, or no longer trusts the model.
+    `on_start` is called once a scheduler has admitted a part.
     """
 
     def __init__(
-        self, choice: Choice, sink: ChoiceSink, dispatch: Dispatch, require_running: Callable[[], None]
+        self,
+        choice: Choice,
+        sink: ChoiceSink,
+        dispatch: Dispatch,
+        require_running: Callable[[], None],
+        on_start: Callable[[SchedulerLink], None] = lambda _: None,
     ) -> None:
+        self._on_start = on_start
         self._choice = choice
         self._sink = sink
         self._dispatch = dispatch
@@ -117,15 +125,17 @@ class ContinuedChoice:
         sink = self._sink
         token_ids, sent_count = list(sink.output.token_ids), sink.sent_count
         try:
-            return await link.generate(self._choice, sink, [], self._set_request_id)
+            return await link.generate(self._choice, sink, [], functools.partial(self._set_request_id, link))
         except ShardexError as error:
             if (sink.output.token_ids, sink.sent_count) == (token_ids, sent_count) and not sink.is_stopped:
                 raise
             return error
 
-    def _set_request_id(self, request_id: str, _: bool) -> None:
+    def _set_request_id(self, link: SchedulerLink, request_id: str, has_started: bool) -> None:
         if not self._choice.continuation:
             self._choice.request_id = request_id
+        if has_started:
+            self._on_start(link)
 
     def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord | None:
         earlier_records = [each.result() if each.done() else None for each in self._choice.part_records]

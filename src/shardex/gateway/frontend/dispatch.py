@@ -5,7 +5,9 @@
 - Otherwise the schedulers at other sites come first, so that the loss of a site leaves one half of each stream alive.
 - A refusal precedes all output and costs nothing, so the next scheduler is tried: up to MAX_TRY_COUNT, and
   within a budget, or an overload would multiply itself.
-- While a scheduler is unreachable or its partitions are moving, the request waits for up to TAKEOVER_TIMEOUT_S.
+- A scheduler that may have failed with its site is tried last, because a silent one takes a second to refuse.
+- While a scheduler is unreachable or its partitions are moving, the request waits. No try begins once it has waited,
+  here or at schedulers, for TAKEOVER_TIMEOUT_S.
 """
 
 import asyncio
@@ -13,7 +15,7 @@ import bisect
 import collections
 import math
 import random
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -132,23 +134,28 @@ class Dispatcher:
 
         while True:
             candidates, try_count = self._list_candidates(manifest, affinity_key, is_held), 0
-            for key in candidates:
+            for key in self._postpone_doubtful(candidates, keeps_first=affinity_key is not None):
                 if key in refusals and not refusals[key].is_temporary:
                     continue
                 if is_reachable := self._links.get_link(key[0]).is_reachable():
                     if try_count == MAX_TRY_COUNT or (has_tried and self._retry_budget.is_empty()):
                         break
+                    if try_count and get_monotonic_s() >= deadline_s:
+                        break
                     try_count += 1
+                tried_at_s = get_monotonic_s()
                 result = await self._try_scheduler(key[0], manifest.manifest_id, serve)
                 if not isinstance(result, Refusal):
                     return result
                 if isinstance(result.error, NoRouteError) and len(candidates) > 1 and get_monotonic_s() < stall_end_s:
                     result = result._replace(is_temporary=True)
                 refusals[key] = result
+                # A lost scheduler may have worked on the request for minutes.
+                waiting_since_s = get_monotonic_s() if result.is_temporary else tried_at_s
+                deadline_s = min(deadline_s, waiting_since_s + TAKEOVER_TIMEOUT_S)
                 if is_reachable and has_tried:
                     self._retry_budget.spend_retry()
                 has_tried |= is_reachable
-            deadline_s = min(deadline_s, get_monotonic_s() + TAKEOVER_TIMEOUT_S)
             # The refusals of former schedulers count only until a present one has been tried.
             current = [refusals[key] for key in candidates if key in refusals] or list(refusals.values())
             if get_monotonic_s() >= deadline_s or not (candidates and _should_wait(current)):
@@ -185,9 +192,9 @@ class Dispatcher:
         if affinity_key or len(counts) < 2:
             return [(each, counts[each]) for each in rank_schedulers(counts, affinity_key)]
         loads = {each: self._links.get_link(each).get_load(manifest_id) for each in counts}
-        weights, own_site = compute_weights(counts, loads), self._get_site(own_id)
+        weights, own_site = compute_weights(counts, loads), self._links.get_site(own_id)
         ranks = {
-            each: (not count, bool(own_site) and self._get_site(each) == own_site, is_held and each == own_id)
+            each: (not count, bool(own_site) and self._links.get_site(each) == own_site, is_held and each == own_id)
             for each, count in counts.items()
         }
         scheduler_ids = sorted(rank_schedulers(weights, None), key=ranks.__getitem__)
@@ -206,9 +213,15 @@ class Dispatcher:
         gateway_ids = {each.address.node_id for each in self._node.registry.list_services(Role.GATEWAY)}
         self._gateway_ids = sorted({self._node.node_id, *gateway_ids})
 
-    def _get_site(self, gateway_id: str) -> str:
-        service = self._node.registry.services.rows.get(gateway_id)
-        return service.get_site() if service else ""
+    def _postpone_doubtful(self, candidates: list[tuple[str, int]], keeps_first: bool) -> Iterator[tuple[str, int]]:
+        """A link is tested when its turn comes, which may be seconds after `candidates` were ranked."""
+        postponed = []
+        for index, key in enumerate(candidates):
+            if self._links.get_link(key[0]).is_doubtful and (index or not keeps_first):
+                postponed.append(key)
+            else:
+                yield key
+        yield from postponed
 
     async def _try_scheduler(self, scheduler_id: str, manifest_id: str, serve: Serve[ResultT]) -> ResultT | Refusal:
         link = self._links.get_link(scheduler_id)

@@ -4,6 +4,8 @@
 - Its digest covers the route, the body, the manifest and the prompts. So a replay is decoded as the first response was.
 - The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
+- A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
+  scheduler's site: with 421 before the first try, or by a closed connection once a later try or a continuation starts.
 """
 
 import asyncio
@@ -34,6 +36,7 @@ from shardex.registry.records import ApiKeyRecord, OutageCause
 from shardex.trust.identity import Role
 
 LOOKUP_TIMEOUT_S = 2.0
+_POLL_INTERVAL_S = 0.1
 _KEY_PATTERN = re.compile(r"[\w-]{8,128}", re.ASCII)
 
 
@@ -51,6 +54,7 @@ class HeldRequest:
     may_redirect: bool
     request_digest: bytes  # Of the route and the body, until `bind_prompts`.
     links: dict[int, SchedulerLink] = dataclasses.field(default_factory=dict)  # Of the held choices, by index.
+    has_tried: bool = False  # A scheduler.
 
     def bind_prompts(self, manifest_id: str, prompts: list[tuple[list[int], int]]) -> None:
         self.request_digest = blake3(msgspec.msgpack.encode([self.request_digest, manifest_id, prompts])).digest(16)
@@ -87,16 +91,20 @@ class HoldFinder:
         return web.Response(status=204)
 
     def require_separation(self, held: HeldRequest, link: SchedulerLink) -> None:
-        """Raise MisdirectedError if another gateway would be safer. Only the first scheduler of a request counts."""
-        may_redirect, held.may_redirect = held.may_redirect, False
-        registry = self._node.registry
-        own, scheduler = map(registry.services.rows.get, (self._node.node_id, link.gateway_id))
-        if not (may_redirect and own and scheduler and own.get_site() == scheduler.get_site()):
-            return
-        for other in registry.list_services(Role.GATEWAY):
-            is_safer = other.get_site() != own.get_site() or (link.is_local and other is not own)
-            if is_safer and other.address.node_id not in registry.outages.rows:
-                raise MisdirectedError("this gateway and the request's scheduler could fail together; use another")
+        """Raise MisdirectedError if another gateway would be safer. After a refusal, it would repeat an overload."""
+        has_tried, held.has_tried = held.has_tried, True
+        if not has_tried and self.should_move_client(held, link):
+            raise MisdirectedError("this gateway and the request's scheduler could fail together; use another")
+
+    def should_move_client(self, held: HeldRequest, link: SchedulerLink) -> bool:
+        links, own_id = self._links, self._node.node_id
+        if not (held.may_redirect and (site := links.get_site(own_id)) and site == links.get_site(link.gateway_id)):
+            return False
+        other_ids = self._list_gateway_ids() - {own_id, *self._node.registry.outages.rows}
+        return any(
+            (link.is_local or links.get_site(each) != site) and links.get_link(each).is_reachable()
+            for each in other_ids
+        )
 
     async def find_links(self, held: HeldRequest, manifest: VerifiedManifest, choice_count: int) -> None:
         """Set `held.links`. Raise an error if a choice that the client has a part of is not found."""
@@ -133,8 +141,13 @@ class HoldFinder:
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOKUP_TIMEOUT_S):
-                    while lookups and not indexes <= held.links.keys():
-                        for lookup in (await asyncio.wait(lookups, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    while not indexes <= held.links.keys() and any(
+                        links[each].is_answering() for each in lookups.values()
+                    ):
+                        done, _ = await asyncio.wait(
+                            lookups, timeout=_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                        )
+                        for lookup in done:
                             silent_ids.remove(gateway_id := lookups.pop(lookup))
                             for index in indexes.intersection(lookup.result()):
                                 held.links.setdefault(index, links[gateway_id])

@@ -3,6 +3,9 @@
 - A stream ends with its connection. Its close is repeated on the next one until a heartbeat's reply confirms it.
 - A scheduler that is silent for MAX_SILENT_HEARTBEAT_COUNT heartbeats loses its connection, so the tokens that it sends
   after a pause reach no client.
+- A young stream has no slack for that wait, and loses little work if the scheduler was only paused. So it leaves a
+  suspect scheduler sooner, if another one has its model.
+- Schedulers of one site fail together. So once one misses a heartbeat, each of the others must answer one.
 - Tokens are written only under a lease that each reply renews, because a scheduler that no longer hears this front end
   stops charging for them.
 - A stream that ends without its record is closed by this gateway, unless its scheduler confirms the record first.
@@ -27,6 +30,7 @@ from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
 from shardex.gateway.streams.ticks import (
+    MAX_REPLY_DELAY_S,
     MAX_TICK_S,
     PHASES_S,
     LoadMeter,
@@ -36,7 +40,9 @@ from shardex.gateway.streams.ticks import (
     select_phase_s,
 )
 from shardex.ledger.records import RequestRecord
+from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
+from shardex.registry.coverage import Coverage
 from shardex.tasks import run_together, start_task
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Message
@@ -45,7 +51,8 @@ from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
 MAX_SILENT_HEARTBEAT_COUNT = 7  # Counted and not timed, so that a pause of this process ends nothing.
-SUSPECT_HEARTBEAT_COUNT = 4  # From then on, the scheduler gets no new stream.
+SUSPECT_HEARTBEAT_COUNT = 2  # From then on, the scheduler gets no new stream.
+MAX_AGE_PER_SILENT_HEARTBEAT_S = 2.0  # Of a stream that leaves. An older one has the slack for another heartbeat.
 IDLE_HEARTBEAT_FACTOR = 10  # An idle link skips all but one of this many heartbeats.
 MIN_ACKNOWLEDGEMENT_DELAY_S = 0.02
 TICKS_PER_ACKNOWLEDGEMENT = 2
@@ -61,6 +68,7 @@ class SchedulerLink:
         self.is_local = is_local
         self.streams: dict[int, TokenStream] = {}  # By stream ID.
         self.opened_count = 0
+        self.is_doubtful = False  # It has sent nothing since a scheduler of its site missed a heartbeat.
         # With the sequence number of the last heartbeat before each.
         self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
         self._trust = trust
@@ -188,7 +196,7 @@ class SchedulerLink:
     def handle_message(self, channel: Channel, message: messages.SchedulerMessage) -> None:
         if channel is not self._channel:
             return
-        self._silent_count = 0
+        self._silent_count, self.is_doubtful = 0, False
         if isinstance(message, messages.Tokens):
             columns = message.stream_ids, message.token_id_lists, message.edge_digests
             for stream_id, token_ids, edge_digests in zip(*columns, strict=True):
@@ -208,18 +216,25 @@ class SchedulerLink:
         elif isinstance(message, messages.HoldsFound):
             self._complete_lookup(message)
 
-    def check_liveness(self, may_write: bool = True) -> None:
-        """Call this every HEARTBEAT_INTERVAL_S."""
+    def check_liveness(self, may_write: bool = True) -> int:
+        """Call this every HEARTBEAT_INTERVAL_S. Return for how many calls the scheduler has been silent."""
         if self._is_acknowledgement_due and may_write:
             self._send_counts()
         self._idle_count += 1
-        is_in_use = self.streams or self.unconfirmed_closes or not self._is_accepting
+        is_in_use = self.streams or self.unconfirmed_closes or self._lookups or not self._is_accepting
         if self._heartbeat_time_s is not None:
-            self._silent_count += 1
+            self._silent_count += get_monotonic_s() > self._heartbeat_time_s + MAX_REPLY_DELAY_S
             if self._channel and self._silent_count >= MAX_SILENT_HEARTBEAT_COUNT:
                 self._channel.close("the scheduler has answered no heartbeat")
         elif may_write and (is_in_use or self._idle_count >= IDLE_HEARTBEAT_FACTOR):
             self.send_heartbeat()
+        return self._silent_count
+
+    def interrupt_young_streams(self, has_other_scheduler: Callable[[VerifiedManifest], bool]) -> None:
+        min_opened_at_s = get_monotonic_s() - self._silent_count * MAX_AGE_PER_SILENT_HEARTBEAT_S
+        for stream in [each for each in self.streams.values() if each.opened_at_s > min_opened_at_s]:
+            if stream.is_repeatable and has_other_scheduler(stream.manifest):
+                stream.interrupt(StreamInterruptedError(UnavailableError("the model's gateway is silent")))
 
     def send_heartbeat(self) -> None:
         if self._channel and self._heartbeat_time_s is None:
@@ -269,8 +284,9 @@ class SchedulerLink:
 
 
 class SchedulerLinks:
-    def __init__(self, node: Node, scheduler: LocalScheduler) -> None:
+    def __init__(self, node: Node, scheduler: LocalScheduler, coverage: Coverage) -> None:
         self._node = node
+        self._coverage = coverage
         self._scheduler = scheduler
         self._links: dict[str, SchedulerLink] = {}  # By gateway ID, without this one's.
         self._links_by_phase: dict[float, list[SchedulerLink]] = {phase_s: [] for phase_s in PHASES_S}
@@ -297,6 +313,10 @@ class SchedulerLinks:
             self._links[gateway_id] = SchedulerLink(self._node.trust, self._scheduler, False, self._get_tick_s)
             self._links_by_phase[select_phase_s(self._node.node_id, gateway_id)].append(self._links[gateway_id])
         return self._links[gateway_id]
+
+    def get_site(self, gateway_id: str) -> str:
+        service = self._node.registry.services.rows.get(gateway_id)
+        return service.get_site() if service else ""
 
     def require_running(self) -> None:
         if self._stop_error:
@@ -333,6 +353,18 @@ class SchedulerLinks:
     def _handle_message(self, connection: Connection, message: Message) -> None:
         self.get_link(connection.peer_id).handle_message(connection, cast(messages.SchedulerMessage, message))
 
+    def _has_other_scheduler(self, manifest: VerifiedManifest) -> bool:
+        """Another one would not have a reused prefix, which may take far longer to compute than the stream's age."""
+        counts = self._coverage.count_chains(manifest)
+        is_served = any(count and self.get_link(each).is_reachable() for each, count in counts.items())
+        return is_served and not self._scheduler.may_reuse_prefixes(manifest)
+
+    def _probe_site(self, site: str) -> None:
+        for gateway_id, link in self._links.items():
+            if self.get_site(gateway_id) == site:
+                link.is_doubtful = True
+                link.send_heartbeat()
+
     async def _check_links(self, phase_s: float) -> NoReturn:
         meter, may_write = LoadMeter(), True
         while True:
@@ -341,5 +373,8 @@ class SchedulerLinks:
             may_skip = may_write and meter.is_busy() and self._tick_s == MAX_TICK_S  # Never two in a row.
             may_write = not may_skip or precedes_busy_tick(phase_s)
             for link in self._links_by_phase[phase_s]:
-                link.check_liveness(may_write)
+                if (silent_count := link.check_liveness(may_write)) >= SUSPECT_HEARTBEAT_COUNT:
+                    link.interrupt_young_streams(self._has_other_scheduler)
+                elif silent_count and not link.is_doubtful:
+                    self._probe_site(self.get_site(link.gateway_id))
             await asyncio.sleep(get_heartbeat_delay_s(phase_s))

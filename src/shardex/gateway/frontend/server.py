@@ -102,7 +102,7 @@ class Api:
         self.key_age = KeyMirrorAge(node.registry)
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
-        self._links = links = SchedulerLinks(node, scheduler)
+        self._links = links = SchedulerLinks(node, scheduler, self._coverage)
         self._models = ModelRoutes(node, scheduler, tokenizers, self._coverage, links)
         self.use_reporter = self._models.use_reporter
         dispatcher = Dispatcher(node, scheduler, self._coverage, links)

@@ -56,6 +56,9 @@ class TokenStream:
         self.sink = sink
         self.record: RequestRecord | None = None  # From the result.
         self.opened_at_s = get_monotonic_s()
+        self.manifest = choice.manifest
+        # Whether another scheduler could take its place, and would repeat only the work since `opened_at_s`.
+        self.is_repeatable = not (choice.is_attaching or choice.is_fully_verified)
         self._machine = StateMachine(FRONTEND_TRANSITIONS, FrontendState.OPENING)
         self._choice = choice
         self._link = link

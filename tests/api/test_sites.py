@@ -1,0 +1,118 @@
+"""A stream's two halves are at different sites, and it leaves a silent site without trying its other schedulers."""
+
+import asyncio
+import contextlib
+import itertools
+from unittest import mock
+
+import pytest
+
+from shardex.errors import OverloadedError, UnavailableError
+from shardex.proxy.upstream import ResumingClient
+from tests.api.harness import (
+    API_KEYS,
+    BLOCK,
+    MODEL_NAME,
+    register_gateway,
+    register_partition,
+    start_gateway,
+    wait_for_link,
+)
+from tests.support import wait_until
+
+BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 2, "return_token_ids": True}
+
+
+@pytest.fixture
+async def start_sites(registry, packed_model):
+    """Start a gateway for each letter, which names its site. Those with a capital have a partition."""
+    async with contextlib.AsyncExitStack() as resources:
+
+        async def start(letters):
+            gateways = []
+            for letter in letters:
+                gateway = await resources.enter_async_context(
+                    start_gateway(registry, packed_model, site=letter.lower())
+                )
+                gateway.engine.has_chain = letter.isupper()
+                await register_gateway(gateway)
+                if letter.isupper():
+                    await register_partition(registry, packed_model.manifest, gateway.node.node_id)
+                gateways.append(gateway)
+            for frontend, scheduler in itertools.permutations(gateways, 2):
+                await wait_for_link(frontend, scheduler)
+            return gateways
+
+        yield start
+
+
+async def read_tokens(gateways):
+    """The client begins at the first gateway."""
+    async with ResumingClient([each.url for each in gateways], API_KEYS["alice"]) as client:
+        with mock.patch("shardex.proxy.gateways.random.getrandbits", return_value=0):
+            events = [event async for event in client.stream_events("/v1/completions", BODY)]
+    return [token_id for event in events for choice in event["choices"] for token_id in choice["token_ids"]]
+
+
+def count_streams(frontend, scheduler):
+    return len(frontend.api._links.get_link(scheduler.node.node_id).streams)
+
+
+async def test_request_for_a_model_at_one_site_is_redirected_to_another(start_sites):
+    *near, scheduler, far = gateways = await start_sites("aaaaAb")
+    scheduler.engine.scripts = [[501, BLOCK, 502]]
+    tokens = asyncio.create_task(read_tokens(gateways))
+    await wait_until(lambda: scheduler.engine.requests)
+    assert count_streams(far, scheduler) == 1 and not any(each.api._links.remote_stream_count for each in near)
+    scheduler.engine.unblocked.set()
+    assert await tokens == [501, 502]
+
+
+@pytest.mark.parametrize("is_continuation", [False, True])
+async def test_client_moves_if_only_a_scheduler_of_its_own_site_takes_the_stream(start_sites, is_continuation):
+    first, near, far = await start_sites("aAB")
+    near.engine.scripts = [[501, BLOCK, 502]]
+    if is_continuation:
+        far.engine.scripts, far.engine.is_moving = [[501, UnavailableError("the partition has moved")]], True
+        near.engine.scripts = [[BLOCK, 502]]
+    generate = far.engine.generate
+
+    async def generate_once(*arguments):
+        if not far.engine.scripts:
+            raise OverloadedError("full")
+        return await generate(*arguments)
+
+    far.engine.generate = generate_once
+    tokens = asyncio.create_task(read_tokens([first, far]))
+    await wait_until(lambda: count_streams(far, near) and not count_streams(first, near))
+    near.engine.unblocked.set()
+    assert await tokens == [501, 502] and len(near.engine.requests) == 1
+
+
+@pytest.mark.parametrize("reuses_prefixes", [False, True])
+async def test_young_stream_leaves_a_silent_site_in_one_try(monkeypatch, start_sites, reuses_prefixes):
+    """The links stay connected, so only the stream's age can move it. A reused prefix would be lost with the move."""
+    monkeypatch.setattr("shardex.gateway.frontend.scheduler_links.MAX_SILENT_HEARTBEAT_COUNT", 1000)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.Dispatcher._create_affinity_key", lambda *_: None)
+    frontend, *lost = await start_sites("ABBB")
+    frontend.engine.reuses_prefixes = reuses_prefixes
+    with contextlib.ExitStack() as patches:
+        for each in lost:
+            patches.enter_context(mock.patch.object(each.api._scheduler, "handle_message"))
+        tokens = asyncio.create_task(read_tokens([frontend]))
+        links = [frontend.api._links.get_link(each.node.node_id) for each in lost]
+        await wait_until(lambda: not any(link.is_answering() for link in links))
+        if not reuses_prefixes:
+            assert await tokens == [500, 500]
+    assert frontend.api._links.remote_stream_count == 1 and len(frontend.engine.requests) == (not reuses_prefixes)
+    tokens.cancel()
+
+
+async def test_no_try_begins_after_the_timeout(monkeypatch, start_sites):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0.05)
+    gateways = await start_sites("AAA")
+    for each in gateways:
+        each.engine.scripts, each.engine.step_duration_s = [[OverloadedError("full")]], 0.1
+    with pytest.raises(Exception, match="full"):
+        await read_tokens(gateways[:1])
+    assert sum(len(each.engine.requests) for each in gateways) == 1
