@@ -275,7 +275,8 @@ async def test_each_token_is_paid_once_however_often_it_is_replayed(exchange, re
         client, _ = cut_response(b"", 0, joiner.hold_key)
         *events, last_event, _ = await read_events(session, gateway, "/v1/completions", body, client)
         assert len(events) == 9 and json.loads(last_event[6:])["id"] == exchange.attempts[0].request.request_id
-        assert (json.loads(last_event[6:])["shardex"]["jobs"] is None) == is_continued
+        jobs = json.loads(last_event[6:])["shardex"]["jobs"]
+        assert sum(job["credit"] for job in jobs) == 9 * len(attempt.ticket.member_ids)
     await wait_until(lambda: not exchange.link._awaited_records)
     credit = 9 * len(attempt.ticket.member_ids)
     assert await read_net_credits(exchange, registry) == (credit, credit)

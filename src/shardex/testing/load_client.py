@@ -91,7 +91,7 @@ class _Job(Struct, gc=False):
 
 
 class _Provenance(Struct, gc=False):
-    jobs: list[_Job] | None  # None if the stream has lost both its first scheduler and its first front end.
+    jobs: list[_Job] | None  # None if the record of a part is not durable.
 
 
 class _Error(Struct, gc=False):

@@ -29,9 +29,10 @@ class Choice:
     hold: HoldKey | None = None  # Set if the client may resume.
     is_attaching: bool = False  # A scheduler holds the stream, and has not yet sent its sampling and its tokens.
     resumed_request_id: str = ""  # If set, the client has tokens of that request, and no other may be attached to.
-    has_unknown_jobs: bool = False  # It was continued before this front end attached to it.
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
     continuation: Continuation | None = None  # For the next scheduler, once one was lost.
     # The final records of its streams that sent tokens and then failed.
     part_records: list[asyncio.Future[RequestRecord | None]] = dataclasses.field(default_factory=list)
+    # That of the parts before this front end attached, from the one that continued them. None if that one is lost.
+    earlier_record: asyncio.Future[RequestRecord | None] | None = None
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.

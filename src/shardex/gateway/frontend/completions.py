@@ -17,7 +17,7 @@ from shardex.errors import (
 from shardex.gateway.frontend.access import read_body
 from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.choice import Choice
-from shardex.gateway.frontend.continuation import ContinuedChoice
+from shardex.gateway.frontend.continuation import ContinuedChoice, join_part_records
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import ChatContextLengthError
@@ -364,6 +364,8 @@ class CompletionRoutes:
         try:
             try:
                 record: RequestRecord | None = await link.generate(choice, sink, sizes, set_request_id)
+                if record and choice.earlier_record:
+                    record = await join_part_records(choice, [record])
             except StreamInterruptedError as interruption:
                 is_resumed = response.cursor and response.cursor.has_events
                 # Otherwise the whole request can still be repeated.

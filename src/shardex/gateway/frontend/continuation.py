@@ -22,7 +22,9 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamFencedError, StreamInterruptedError
 from shardex.gateway.request import Continuation
+from shardex.gateway.streams.messages import KeepEarlierRecord
 from shardex.ledger.records import RequestRecord
+from shardex.tasks import start_task
 
 CONTINUATION_TIMEOUT_S = 30.0  # Since the last token. A takeover takes seconds, and then all its streams recompute.
 OUTAGE_TIMEOUT_S = 120.0
@@ -30,6 +32,7 @@ RETRY_DELAY_S = 0.5
 # The delay doubles while the model is full, because the retries of a lost chain's streams can saturate its gateways.
 MAX_RETRY_DELAY_S = 2.0
 
+FutureRecord = asyncio.Future[RequestRecord | None]
 Result = RequestRecord | ShardexError
 Dispatch = Callable[[Callable[[SchedulerLink], Awaitable[Result]]], Awaitable[Result]]
 
@@ -56,16 +59,14 @@ class ContinuedChoice:
         self._require_running = require_running
 
     async def generate(self, interruption: StreamInterruptedError) -> RequestRecord | None:
-        """Return one record with the jobs of all parts, or None if one of theirs is not durable."""
+        """Return what `join_part_records` does."""
         try:
             last_records = await self._run_parts(interruption)
         except ShardexError as error:
             if not isinstance(error, StreamFencedError):  # Its last part continues at another front end.
-                self._sink.report_failure(self._merge_records([]))
+                self._sink.report_failure(_merge_records(_list_part_records(self._choice), []))
             raise
-        if self._choice.part_records:
-            await asyncio.wait(self._choice.part_records, timeout=OUTAGE_TIMEOUT_S)
-        return self._merge_records(last_records)
+        return await join_part_records(self._choice, last_records)
 
     async def _run_parts(self, interruption: StreamInterruptedError) -> list[RequestRecord]:
         """Return the last part's record, unless that part was interrupted too."""
@@ -135,12 +136,32 @@ class ContinuedChoice:
         if not self._choice.continuation:
             self._choice.request_id = request_id
         if has_started:
+            if self._choice.hold and (records := _list_part_records(self._choice)):
+                start_task(self._send_earlier_record(link, request_id, records))
             self._on_start(link)
 
-    def _merge_records(self, last_records: list[RequestRecord]) -> RequestRecord | None:
-        earlier_records = [each.result() if each.done() else None for each in self._choice.part_records]
-        records = [*filter(None, earlier_records), *last_records]
-        if None in earlier_records or not records:
-            return None
-        jobs = [job for record in records for job in record.jobs]
-        return replace(records[0], jobs=jobs, fee=sum(record.prior_fee + record.fee for record in records), prior_fee=0)
+    async def _send_earlier_record(self, link: SchedulerLink, request_id: str, records: list[FutureRecord]) -> None:
+        """It outlives the response, because the client may move to another front end before the records are durable."""
+        await asyncio.wait(records, timeout=OUTAGE_TIMEOUT_S)
+        if self._choice.hold and (record := _merge_records(records, [])):
+            link.send(KeepEarlierRecord(self._choice.hold, request_id, record))
+
+
+async def join_part_records(choice: Choice, last_records: list[RequestRecord]) -> RequestRecord | None:
+    """Return one record with the jobs of all parts, or None if one of theirs is not durable."""
+    if records := _list_part_records(choice):
+        await asyncio.wait(records, timeout=OUTAGE_TIMEOUT_S)
+    return _merge_records(records, last_records)
+
+
+def _list_part_records(choice: Choice) -> list[FutureRecord]:
+    return list(filter(None, [choice.earlier_record, *choice.part_records]))
+
+
+def _merge_records(futures: list[FutureRecord], last_records: list[RequestRecord]) -> RequestRecord | None:
+    earlier_records = [each.result() if each.done() else None for each in futures]
+    records = [*filter(None, earlier_records), *last_records]
+    if None in earlier_records or not records:
+        return None
+    jobs = [job for record in records for job in record.jobs]
+    return replace(records[0], jobs=jobs, fee=sum(record.prior_fee + record.fee for record in records), prior_fee=0)

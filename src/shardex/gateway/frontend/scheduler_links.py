@@ -58,6 +58,7 @@ MIN_ACKNOWLEDGEMENT_DELAY_S = 0.02
 TICKS_PER_ACKNOWLEDGEMENT = 2
 MAX_UNCONFIRMED_CLOSE_COUNT = 50_000  # The oldest are dropped.
 CLOSE_TIMEOUT_S = 1.0
+EARLIER_RECORD_TIMEOUT_S = 15.0  # The close of a lost scheduler's stream takes a few seconds.
 _POLL_INTERVAL_S = 0.02
 
 
@@ -74,6 +75,7 @@ class SchedulerLink:
         self._trust = trust
         self._scheduler = scheduler
         self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
+        self._earlier_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of attached streams, by ID.
         self._lookups: dict[int, asyncio.Future[list[int]]] = {}  # Of holds, by stream ID.
         self._get_tick_s = get_tick_s
         self._channel: Channel | None = None
@@ -151,6 +153,16 @@ class SchedulerLink:
         self.send(messages.FindHolds(stream_id, hold_id, request_digest))
         return lookup
 
+    def expect_earlier_record(self, stream_id: int) -> asyncio.Future[RequestRecord | None]:
+        loop = asyncio.get_running_loop()
+        self._earlier_records[stream_id] = record = loop.create_future()
+        loop.call_later(EARLIER_RECORD_TIMEOUT_S, self._resolve_earlier_record, stream_id, None)
+        return record
+
+    def _resolve_earlier_record(self, stream_id: int, record: RequestRecord | None) -> None:
+        if future := self._earlier_records.pop(stream_id, None):
+            future.set_result(record)
+
     def _watch_record(self, stream: TokenStream, is_outage: bool) -> asyncio.Future[RequestRecord | None] | None:
         """Return the final record of a failed stream's sent tokens, if it has any. Close the stream if necessary."""
         if (checkpoint := stream.get_checkpoint()) is None:
@@ -204,6 +216,8 @@ class SchedulerLink:
                     stream.add_tokens(token_ids, edge_digests)
         elif isinstance(message, messages.HeartbeatReply):
             self._handle_reply(message)
+        elif isinstance(message, messages.EarlierRecord):
+            self._resolve_earlier_record(message.stream_id, message.record)
         elif stream := self.streams.get(message.stream_id):
             if isinstance(message, messages.StreamStarted | messages.StreamAttached):
                 self._renew_lease(stream.opened_at_s)

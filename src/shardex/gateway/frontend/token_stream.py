@@ -40,6 +40,8 @@ class Link(Protocol):
 
     def send_close(self, message: messages.CloseStream) -> None: ...
 
+    def expect_earlier_record(self, stream_id: int) -> asyncio.Future[RequestRecord | None]: ...
+
 
 class TokenStream:
     def __init__(
@@ -244,7 +246,8 @@ class TokenStream:
         if self.sink.output.may_withhold_tokens and any(map(self._trust.is_convicted, member_ids)):
             raise UnavailableError("a member was convicted before its tool call was sent")
         if continuation := attached.continuation:
-            choice.has_unknown_jobs = True
+            if continuation.paid_count:
+                choice.earlier_record = self._link.expect_earlier_record(self.stream_id)
             choice.selected_tokens.update(attached.earlier_tokens)
             self._on_request_id(continuation.first_request_id, True)
             self._trust.require(choice.manifest)

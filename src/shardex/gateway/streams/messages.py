@@ -84,6 +84,14 @@ class ReleaseHolds(Message):
     hold_id: bytes
 
 
+class KeepEarlierRecord(Message):
+    """For the hold of the continuation `request_id`. `record` has the jobs of all earlier parts, and is durable."""
+
+    hold: HoldKey
+    request_id: str
+    record: RequestRecord
+
+
 class StopStream(StreamMessage):
     """The text has reached a stop string. It is void if the scheduler has discarded tokens since."""
 
@@ -207,6 +215,12 @@ class StreamRecorded(StreamMessage):
     record: RequestRecord
 
 
+class EarlierRecord(StreamMessage):
+    """That of `KeepEarlierRecord`, for a front end that has attached. It may follow the result."""
+
+    record: RequestRecord
+
+
 class HoldsFound(StreamMessage):
     choice_indexes: list[int]
 
@@ -245,7 +259,7 @@ class HeartbeatReply(Message):
 
 FrontendMessage = (
     OpenStream | StopStream | StreamProgress | TokenMask | OutputReady | CloseStream | AcknowledgeTokens
-) | (FindHolds | AttachStream | ReleaseHolds | FrontendHeartbeat)
+) | (FindHolds | AttachStream | ReleaseHolds | KeepEarlierRecord | FrontendHeartbeat)
 SchedulerMessage = (
     StreamStarted | Tokens | SelectedTokens | WithholdCalls | DiscardTokens | QueryProgress | QueryMask | EndOutput
 ) | (
@@ -253,6 +267,7 @@ SchedulerMessage = (
     | AbortStream
     | StreamResult
     | StreamRecorded
+    | EarlierRecord
     | HoldsFound
     | FenceStream
     | StreamAttached

@@ -105,7 +105,7 @@ class ResponseEncoder(abc.ABC):
 
 
 def _create_provenance(choice: Choice, record: RequestRecord | None) -> dict[str, Any]:
-    if record is None or choice.has_unknown_jobs:
+    if record is None:
         return {"manifest_id": choice.manifest.manifest_id, "jobs": None}
     jobs = [
         {

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from shardex.gateway.scheduler.serving.sink import MessageSink, Outbox
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.states import HOLD_TRANSITIONS, Event, HoldState, StateMachine
+from shardex.ledger.records import RequestRecord
 
 MAX_ATTACHMENT_COUNT = 64  # It bounds a stream's replays, and how long it can be held.
 _PROGRESS_QUERY_KEY = -1
@@ -66,10 +67,12 @@ class Hold:
         self.account_id, self.manifest_id = opening.account_id, opening.manifest_id
         self.machine = StateMachine(HOLD_TRANSITIONS, HoldState.ATTACHED)
         self.sink: MessageSink | None = create_sink(self)  # Until the stream is both closed and recorded.
+        self.request_id = self.sink.request_id
         self.latest = Attachment(self, outbox, opening.stream_id)
         self._on_change, self._on_done = on_change, on_done
         self._sampling, self._continuation = opening.sampling, opening.continuation
         self._earlier_tokens = opening.earlier_tokens
+        self._earlier_record: RequestRecord | None = None
         self._is_buffered = opening.is_buffered
         self._receiver: Outbox | None = outbox  # That of `latest`, until it is detached.
         self._open_attachments = [self.latest]
@@ -129,8 +132,14 @@ class Hold:
                 stream_id, self._sampling, self._continuation, self._earlier_tokens, sent_count, log
             )
         )
+        if self._earlier_record:
+            self.set_earlier_record(self._earlier_record)
         self._apply_event(Event.ATTACH)
         return self.latest
+
+    def set_earlier_record(self, record: RequestRecord) -> None:
+        self._earlier_record = record
+        self.latest.outbox.send(messages.EarlierRecord(self.latest.stream_id, record))
 
     def detach_frontend(self, attachment: Attachment) -> None:
         if attachment is self.latest:

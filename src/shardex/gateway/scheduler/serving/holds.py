@@ -39,7 +39,7 @@ class Holds:
         A paused front end that wakes may open a stream that its client has long since sent to another one.
         """
         assert opening.hold
-        hold = self.find_holds(opening.hold.hold_id, opening.hold.request_digest).get(opening.hold.choice_index)
+        hold = self.find_hold(opening.hold)
         return hold is not None and hold.sent_count > (opening.continuation.paid_count if opening.continuation else 0)
 
     def create_hold(
@@ -55,6 +55,9 @@ class Holds:
             previous.release()
         self._holds.setdefault(hold.key.hold_id, {})[hold.key.choice_index] = hold
         return hold
+
+    def find_hold(self, key: messages.HoldKey) -> Hold | None:
+        return self.find_holds(key.hold_id, key.request_digest).get(key.choice_index)
 
     def find_holds(self, hold_id: bytes, request_digest: bytes) -> dict[int, Hold]:
         """Return those that a front end may attach to, by choice index."""

@@ -101,6 +101,9 @@ class StreamServer(SchedulerStatus):
             self._attach_stream(frontend, message)
         elif isinstance(message, messages.ReleaseHolds):
             self._holds.release_holds(message.hold_id)
+        elif isinstance(message, messages.KeepEarlierRecord):
+            if (hold := self._holds.find_hold(message.hold)) and hold.request_id == message.request_id:
+                hold.set_earlier_record(message.record)
         elif owner := self._find_owner(frontend, message):
             sink = owner.sinks[message.stream_id]
             sink.handle_message(message)
@@ -191,8 +194,7 @@ class StreamServer(SchedulerStatus):
         on_result()
 
     def _attach_stream(self, frontend: _Frontend, message: messages.AttachStream) -> None:
-        key = message.hold
-        hold = self._holds.find_holds(key.hold_id, key.request_digest).get(key.choice_index)
+        hold = self._holds.find_hold(message.hold)
         if hold and not self._node.trust.is_service_revoked(frontend.channel.peer_id):
             frontend.sinks[message.stream_id] = hold.attach_frontend(frontend, message.stream_id)
             self._holds.attached_count += 1
