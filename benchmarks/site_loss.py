@@ -36,7 +36,7 @@ class DelayedWrites(Behavior):
 
     def attach(self, node) -> None:
         flush, loop = Connection.flush, asyncio.get_running_loop()
-        Connection.flush = lambda connection: loop.call_later(2 * EDGE_DELAY_S, flush, connection)
+        Connection.flush = lambda connection: loop.call_later(EDGE_DELAY_S, flush, connection)
 
 
 async def select_site(cluster: LocalCluster) -> list:
@@ -100,7 +100,7 @@ async def main() -> None:
             site_count=SITE_COUNT,
             store="etcd",
             behaviors=((arguments.members, "site_loss:DelayedWrites"),),
-            node_settings={"drafting": "off", "token_interval_s": 1.0},  # Admission takes the delay for load.
+            node_settings={"drafting": "off", "token_interval_s": 0.3},  # Admission takes the delay for load.
         )
         async with start_local_cluster(options) as cluster:
             description, processes, fault_at_s = cluster.description, [], arguments.duration_s / 2

@@ -273,7 +273,7 @@ async def test_each_token_is_paid_once_however_often_it_is_replayed(exchange, re
     joiner.interrupt_response()
     for gateway in (exchange.server, exchange.frontend):
         client, _ = cut_response(b"", 0, joiner.hold_key)
-        *events, last_event, _ = await read_events(session, gateway, "/v1/completions", body, client)
+        *events, last_event, _ = remove_comments(await read_events(session, gateway, "/v1/completions", body, client))
         assert len(events) == 9 and json.loads(last_event[6:])["id"] == exchange.attempts[0].request.request_id
         jobs = json.loads(last_event[6:])["shardex"]["jobs"]
         assert sum(job["credit"] for job in jobs) == 9 * len(attempt.ticket.member_ids)

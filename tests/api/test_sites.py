@@ -74,7 +74,7 @@ async def test_client_moves_if_only_a_scheduler_of_its_own_site_takes_the_stream
     near.engine.scripts = [[501, BLOCK, 502]]
     if is_continuation:
         far.engine.scripts, far.engine.is_moving = [[501, UnavailableError("the partition has moved")]], True
-        near.engine.scripts = [[BLOCK, 502]]
+        near.engine.scripts, far.engine.step_duration_s = [[BLOCK, 502]], 0.1
     generate = far.engine.generate
 
     async def generate_once(*arguments):

@@ -25,7 +25,7 @@ async def test_retry_delay_doubles_only_while_the_model_is_full(monkeypatch, err
     sink = mock.Mock(accepted_count=1, sent_count=1, is_stopped=False)
     interruption = mock.Mock(StreamInterruptedError, record=None, is_complete=False)
     with pytest.raises(UnavailableError, match="no scheduler has continued the stream"):
-        await ContinuedChoice(mock.Mock(request_id="", part_records=[]), sink, dispatch, lambda: None).generate(
-            interruption
-        )
+        await ContinuedChoice(
+            mock.Mock(request_id="", part_records=[], earlier_record=None), sink, dispatch, lambda: None
+        ).generate(interruption)
     assert [stop - start for start, stop in itertools.pairwise(times_s[:5])] == pytest.approx(expected_delays_s)

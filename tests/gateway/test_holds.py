@@ -12,7 +12,7 @@ import pytest
 from shardex.errors import OverloadedError, ShardexError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER, NO_EVENT_ID, ChoiceCursor, ResponseCursor
-from shardex.gateway.frontend.scheduler_links import SchedulerLink
+from shardex.gateway.frontend.scheduler_links import SUSPECT_HEARTBEAT_COUNT, SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.request import Continuation
 from shardex.gateway.scheduler.serving import holds
@@ -75,7 +75,8 @@ class Frontend:
             far = Endpoint(self, self.name, self._simulation.server)
             near.peer, far.peer = far, near
             self.link.handle_connect(near)
-        self.link.check_liveness()
+        if self.link.check_liveness() >= SUSPECT_HEARTBEAT_COUNT:
+            self.link.interrupt_young_streams(lambda _: self._simulation.generator.random() < 0.3)
 
     def kill(self):
         self.is_killed = True

@@ -17,7 +17,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.continuation import ContinuedChoice
-from shardex.gateway.frontend.scheduler_links import SchedulerLink
+from shardex.gateway.frontend.scheduler_links import SUSPECT_HEARTBEAT_COUNT, SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
 from shardex.gateway.scheduler.serving.server import StreamServer
@@ -30,7 +30,7 @@ from shardex.model.selection import Adjustments, SelectorOptions
 from tests.ledger.builders import create_job
 from tests.virtual_time import run_in_virtual_time
 
-STREAM_COUNT = 60
+STREAM_COUNT = 90
 DURATION_S = 60
 MANIFEST = SimpleNamespace(manifest_id="model", content=SimpleNamespace(architecture=mock.Mock(vocabulary_size=10**4)))
 WRONG_TOKEN_ID = 9999  # The scheduler discards it, as it does a convicted member's token.
@@ -192,7 +192,8 @@ class Simulation:
                 near, far = Endpoint(self, "scheduler", self.link), Endpoint(self, "front end", self.server)
                 near.peer, far.peer = far, near
                 self.link.handle_connect(near)
-            self.link.check_liveness()
+            if self.link.check_liveness() >= SUSPECT_HEARTBEAT_COUNT:
+                self.link.interrupt_young_streams(lambda _: self.generator.random() < 0.3)
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
 
     async def _inject_faults(self):

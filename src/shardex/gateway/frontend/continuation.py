@@ -22,7 +22,7 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamFencedError, StreamInterruptedError
 from shardex.gateway.request import Continuation
-from shardex.gateway.streams.messages import KeepEarlierRecord
+from shardex.gateway.streams.messages import HoldKey, KeepEarlierRecord
 from shardex.ledger.records import RequestRecord
 from shardex.tasks import start_task
 
@@ -123,11 +123,15 @@ class ContinuedChoice:
 
     async def _try_scheduler(self, link: SchedulerLink) -> Result:
         """A failure is a refusal only if it has changed nothing."""
-        sink = self._sink
+        choice, sink = self._choice, self._sink
+        paid_count = choice.continuation.paid_count if choice.continuation else 0
         token_ids, sent_count = list(sink.output.token_ids), sink.sent_count
+        sending = start_task(_send_earlier_record(link, choice.hold, paid_count, _list_part_records(choice)))
         try:
-            return await link.generate(self._choice, sink, [], functools.partial(self._set_request_id, link))
+            return await link.generate(choice, sink, [], functools.partial(self._set_request_id, link))
         except ShardexError as error:
+            if not isinstance(error, StreamFencedError):
+                sending.cancel()
             if (sink.output.token_ids, sink.sent_count) == (token_ids, sent_count) and not sink.is_stopped:
                 raise
             return error
@@ -136,15 +140,17 @@ class ContinuedChoice:
         if not self._choice.continuation:
             self._choice.request_id = request_id
         if has_started:
-            if self._choice.hold and (records := _list_part_records(self._choice)):
-                start_task(self._send_earlier_record(link, request_id, records))
             self._on_start(link)
 
-    async def _send_earlier_record(self, link: SchedulerLink, request_id: str, records: list[FutureRecord]) -> None:
-        """It outlives the response, because the client may move to another front end before the records are durable."""
+
+async def _send_earlier_record(
+    link: SchedulerLink, hold: HoldKey | None, paid_count: int, records: list[FutureRecord]
+) -> None:
+    """It outlives the response, because the client may move to another front end before the records are durable."""
+    if hold and records:
         await asyncio.wait(records, timeout=OUTAGE_TIMEOUT_S)
-        if self._choice.hold and (record := _merge_records(records, [])):
-            link.send(KeepEarlierRecord(self._choice.hold, request_id, record))
+        if record := _merge_records(records, []):
+            link.send(KeepEarlierRecord(hold, paid_count, record))
 
 
 async def join_part_records(choice: Choice, last_records: list[RequestRecord]) -> RequestRecord | None:

@@ -85,10 +85,10 @@ class ReleaseHolds(Message):
 
 
 class KeepEarlierRecord(Message):
-    """For the hold of the continuation `request_id`. `record` has the jobs of all earlier parts, and is durable."""
+    """For the hold of a continuation. `record` is durable, and has the jobs behind its first `paid_count` tokens."""
 
     hold: HoldKey
-    request_id: str
+    paid_count: int
     record: RequestRecord
 
 

@@ -67,7 +67,6 @@ class Hold:
         self.account_id, self.manifest_id = opening.account_id, opening.manifest_id
         self.machine = StateMachine(HOLD_TRANSITIONS, HoldState.ATTACHED)
         self.sink: MessageSink | None = create_sink(self)  # Until the stream is both closed and recorded.
-        self.request_id = self.sink.request_id
         self.latest = Attachment(self, outbox, opening.stream_id)
         self._on_change, self._on_done = on_change, on_done
         self._sampling, self._continuation = opening.sampling, opening.continuation
@@ -132,14 +131,14 @@ class Hold:
                 stream_id, self._sampling, self._continuation, self._earlier_tokens, sent_count, log
             )
         )
-        if self._earlier_record:
-            self.set_earlier_record(self._earlier_record)
+        self._send_earlier_record()
         self._apply_event(Event.ATTACH)
         return self.latest
 
-    def set_earlier_record(self, record: RequestRecord) -> None:
-        self._earlier_record = record
-        self.latest.outbox.send(messages.EarlierRecord(self.latest.stream_id, record))
+    def keep_earlier_record(self, message: messages.KeepEarlierRecord) -> None:
+        if self._continuation and self._continuation.paid_count == message.paid_count:
+            self._earlier_record = message.record
+            self._send_earlier_record()
 
     def detach_frontend(self, attachment: Attachment) -> None:
         if attachment is self.latest:
@@ -212,6 +211,10 @@ class Hold:
             if message.failure or (self._is_buffered and not is_sent):
                 self._apply_event(Event.RELEASE)
         return is_sent
+
+    def _send_earlier_record(self) -> None:
+        if self._earlier_record:
+            self.latest.outbox.send(messages.EarlierRecord(self.latest.stream_id, self._earlier_record))
 
     def _stop_sending(self) -> None:
         if self._receiver:

@@ -102,8 +102,8 @@ class StreamServer(SchedulerStatus):
         elif isinstance(message, messages.ReleaseHolds):
             self._holds.release_holds(message.hold_id)
         elif isinstance(message, messages.KeepEarlierRecord):
-            if (hold := self._holds.find_hold(message.hold)) and hold.request_id == message.request_id:
-                hold.set_earlier_record(message.record)
+            if hold := self._holds.find_hold(message.hold):
+                hold.keep_earlier_record(message)
         elif owner := self._find_owner(frontend, message):
             sink = owner.sinks[message.stream_id]
             sink.handle_message(message)
