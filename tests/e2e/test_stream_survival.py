@@ -15,6 +15,9 @@ import pytest
 
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.processes import GATEWAY_ABORT_DELAY_S
+from shardex.testing.load import fetch_target_models
+from shardex.testing.load_client import LoadTarget, send_arrivals
+from shardex.testing.workloads import Arrival
 from shardex.trust.identity import Role
 from tests.support import wait_until
 
@@ -29,10 +32,14 @@ def start_slow_cluster(start_cluster, monkeypatch):
     """A token takes at least 20 ms."""
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
 
-    async def start(member_count, gateway_count):
+    async def start(member_count, gateway_count, **options):
         behaviors, settings = ((member_count, "slow_steps:SlowSteps=0.005"),), {"drafting": "off"}
         return await start_cluster(
-            member_count=member_count, gateway_count=gateway_count, behaviors=behaviors, node_settings=settings
+            member_count=member_count,
+            gateway_count=gateway_count,
+            behaviors=behaviors,
+            node_settings=settings,
+            **options,
         )
 
     return start
@@ -169,3 +176,31 @@ async def test_streams_continue_when_their_partition_loses_every_holder_of_a_blo
         for jobs in await asyncio.gather(*streams):
             assert sum(job["credit"] for job in jobs) == BLOCK_COUNT * (len(PROMPT) + 199)
             assert {job["member_id"] for job in jobs} & {node.id for node in lost_members}
+
+
+async def test_resuming_clients_lose_no_stream_with_a_silent_site(start_slow_cluster):
+    """The site has the model's only scheduler, so each stream survives only if its front end is elsewhere."""
+    cluster = await start_slow_cluster(
+        2 * BLOCK_COUNT, 6, store="etcd", site_count=3, coordinator_count=3, replica_count=3
+    )
+    description, (partition,) = cluster.description, cluster.registry.partitions.rows.values()
+    index = [node.id for node in cluster.list_nodes(Role.GATEWAY)].index(partition.scheduler_id) % 3
+    roles = Role.GATEWAY, Role.REPLICA, Role.COORDINATOR, Role.STORE
+    processes = [psutil.Process(node.pid) for role in roles for node in cluster.list_nodes(role)[index::3]]
+    processes += [child for process in processes for child in process.children()]
+    target = LoadTarget(
+        description.api_urls, description.api_key, await fetch_target_models(description), is_resuming=True
+    )
+    load = asyncio.create_task(send_arrivals(target, [Arrival(0.3 * seed, 0, 2, 60, seed) for seed in range(9)]))
+    await asyncio.sleep(2)
+    try:
+        for process in processes:
+            process.suspend()
+        results = await load
+    finally:
+        for process in processes:
+            process.resume()
+    assert {(each.outcome, len(each.token_ids), each.credit) for each in results} == {
+        ("completed", 60, BLOCK_COUNT * 61)
+    }
+    assert any(len(each.member_ids) > BLOCK_COUNT for each in results)

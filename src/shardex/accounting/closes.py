@@ -43,7 +43,7 @@ LOOKUP_INTERVAL_S = 6.0
 FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
 RETRY_DELAY_S = 0.5
 MAX_SEAL_COUNT = 400  # Per transaction.
-CONCURRENT_LOOKUP_COUNT = 4
+CONCURRENT_LOOKUP_COUNT = 8  # Half of the reads that a store client runs at once.
 
 CreateRecord = Callable[[LoggedRequest | None], Awaitable[RequestRecord | None]]
 
@@ -59,6 +59,8 @@ class Close:
     record: RequestRecord | None = None  # The final one that pays for all that `write_close` was last asked to.
     is_sealed: bool = False
     may_be_written: bool = False  # This gateway's log may have a record of the request.
+    # Its latest record there, and the writer's `rollback_count` before it. None unless that is known to be durable.
+    written: tuple[LoggedRequest, int] | None = None
     head_revision: int = 0  # Of the request's own log, when it was first seen or last searched.
     lookup_at_s: float = math.inf  # Finite once that log has changed.
     lookup_delay_s: float = FIRST_LOOKUP_DELAY_S
@@ -116,9 +118,9 @@ class Closes:
                     close.record = previous.record if previous else None
                     return None
                 if is_sealed and get_monotonic_s() < close.expiry_s:
-                    close.may_be_written = True
-                    await self._writer.commit_close(record, rollback_count)
-                    close.record = record
+                    close.may_be_written, close.written = True, None
+                    revision = await self._writer.commit_close(record, rollback_count)
+                    close.record, close.written = record, (LoggedRequest(revision, record), rollback_count)
                     return record
             except UnavailableError as error:
                 logger.warning("the close of request_id=%s will be retried: %s", close.request_id, error)
@@ -137,6 +139,8 @@ class Closes:
         return close.is_sealed
 
     async def _find_record(self, close: Close) -> LoggedRequest | None:
+        if close.written and close.written[1] == self._writer.rollback_count:
+            return close.written[0]
         async with self._lookup_slots:
             if not close.may_be_written:
                 return await self._history.find_unclosed_request(close.request_id)

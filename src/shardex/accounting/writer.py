@@ -301,10 +301,11 @@ class LedgerWriter:
             self._unfunded_queue.append(_QueuedRequest(record, future, is_sent, reservation))
         return await future
 
-    async def commit_close(self, record: RequestRecord, rollback_count: int) -> None:
+    async def commit_close(self, record: RequestRecord, rollback_count: int) -> int:
         """Like `commit`, for another log's request that this writer has sealed since it had `rollback_count`.
 
         The account pays from its balance, or borrows. `on_adopted` receives the checks that `record` opens.
+        Return the revision.
         """
         self._require_open()
         self._validate_record(record, is_close=True)
@@ -312,7 +313,7 @@ class LedgerWriter:
         future: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self._unfunded_queue.append(_QueuedRequest(record, future, reservation=reservation, is_close=True))
         self._wakeup.set()
-        await future
+        return await future
 
     def set_silent_gateways(self, gateway_ids: Iterable[str]) -> None:
         """Adopt the logs of these gateways sooner."""
