@@ -8,8 +8,10 @@ import argparse
 import asyncio
 import collections
 import contextlib
+import json
 import multiprocessing
 import os
+import re
 import resource
 import signal
 import tempfile
@@ -111,6 +113,16 @@ class Benchmark:
         async with self._measure_costs("another paused"):
             await asyncio.sleep(25)
         os.kill(self._coordinators[1].pid, signal.SIGCONT)
+
+    def print_warnings(self):
+        """Print the services' most frequent warnings so far, and how often placement got a leader."""
+        messages = collections.Counter()
+        for node in (*self._coordinators, *self._cluster.list_nodes(Role.GATEWAY)):
+            lines = (Path(node.data_dir) / "node.log").read_text().splitlines()
+            for record in (json.loads(line) for line in lines if line.startswith("{")):
+                if record["level"] != "info" or "runs placement" in record["message"]:
+                    messages[re.sub(r"[0-9a-f]*[0-9][0-9a-f]*", "N", record["message"])[:80]] += 1
+        print(f"  logged: {messages.most_common(4)}")
 
     def _get_total(self, name):
         return sum(array[COUNTER_NAMES.index(name)] for array in self._arrays)
@@ -239,6 +251,7 @@ async def main():
         benchmark = Benchmark(cluster, session, arguments, arrays, processes)
         for name in ("join", *arguments.phases):
             await getattr(benchmark, f"run_{name}")()
+            benchmark.print_warnings()
 
 
 if __name__ == "__main__":

@@ -629,7 +629,8 @@ class LedgerWriter:
             try:
                 await self._adopt_log(suspect)
             except (UnavailableError, VerificationError) as error:  # A corrupt log must not end every gateway in turn.
-                logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
+                level = logging.ERROR if isinstance(error, VerificationError) else logging.WARNING
+                logger.log(level, "cannot adopt writer_id=%s: %s", suspect.writer_id, error)
                 delay_s = ADOPTION_RETRY_DELAY_S
             await release_lease(self._store, suspect.writer_id, lease_revision)
             await asyncio.sleep(delay_s)
