@@ -12,7 +12,7 @@ on average, which is fitted to journal/slow-machines.md.
 | calm | No machine is slow. |
 | tenants | Each machine's share is drawn again about every 15 s: 19% on average, and up to 55%. |
 | kill, pause, slow | Halfway, a tenth of the members end, stop answering, or keep a third of their speed. |
-| surge | Halfway, a second model with a third of the partitions gets SURGE_RATE_PER_S more per chain, for 12 s. |
+| surge | Halfway, a second model with a sixth of the partitions gets --surge-rate more per chain, for 8 s. |
 | stall | Halfway, all members stop for 1 s. |
 """
 
@@ -68,7 +68,7 @@ WARM_UP_S = 60.0
 MEAN_BURST_DURATION_S = 15.0
 PROMPT_PASS_ROW_COUNT = 512
 LINK_ROUND_TRIP_COUNT = 5
-SURGE_RATE_PER_S, SURGE_DURATION_S = 18.0, 12.0
+SURGE_DURATION_S = 8.0  # Until placement has added chains.
 MESSAGE_S = 0.0006  # Of a member's time. The network is tunnelled on its cores.
 TIME_SLICE_S = 0.01
 FRAME_S = 0.0002  # Of the scheduler's time.
@@ -436,11 +436,11 @@ class World:
             self.admission.release_request(request)
 
     def _add_surge(self, arrivals, seed):
-        count, start_s = len(self.models) // 3, WARM_UP_S + self.options.duration_s / 2
+        count, start_s = len(self.models) // 6, WARM_UP_S + self.options.duration_s / 2
         self._partitions = [self.models[count:], self.models[:count]]
-        rate_per_s = count * self.options.chain_count * SURGE_RATE_PER_S
+        rate_per_s = count * self.options.chain_count * self.options.surge_rate
         surge = generate_arrivals("full", rate_per_s, SURGE_DURATION_S, 1, 8192, seed + 1)
-        arrivals = [replace(each, model_index=int(index % 6 == 0)) for index, each in enumerate(arrivals)]
+        arrivals = [replace(each, model_index=int(index % 12 == 0)) for index, each in enumerate(arrivals)]
         arrivals += [replace(each, model_index=1, arrival_s=start_s + each.arrival_s) for each in surge]
         return sorted(arrivals, key=lambda each: each.arrival_s)
 
@@ -512,6 +512,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall", "surge"])
     parser.add_argument("--rate", type=float, default=2.0, help="Requests/s per chain; 2 is the co-op's target.")
+    parser.add_argument("--surge-rate", type=float, default=30.0, help="That of a new leader at 2,000 requests/s.")
     parser.add_argument("--chain-count", type=int, default=1, help="Per partition.")
     parser.add_argument("--partition-count", type=int, default=6)
     parser.add_argument("--standby-count", type=int, default=1, help="Per block of a partition.")

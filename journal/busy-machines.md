@@ -76,10 +76,10 @@ On that machine, one run each with `--steady`, at 27 or 30 `full` requests/s of 
 In the simulation, on eight seeds that were not used for tuning, with 12% stolen: `kill`, `pause` and `slow` 100%, `stall` 99.0%, and `tenants` 92.9%. An earlier version had 90% on eight other seeds.
 So `tenants` misses 99%. It also slows the one scheduler's own machine, which no request can leave there.
 
-## Not kept: a chain of standbys for a new leader
+## A first chain of standbys for a new leader
 
-On the eighth, most remaining misses are those of a new leader, whose prompts queue at members that wait for a core. [The patch](../experiments/routing/standby-chain.patch) sends a request to the blocks' standbys when the holders
-are at 85% of a deadline, and multiplies each member's predicted prompt time by its reported wait for a core. With `surge --duration-s 40 --stolen-share 0.1 --token-s 0.00002 --rate 1.5 --max-prompt-stretch 5 --kernel-s 0.26`:
+On the eighth, most remaining misses are those of a new leader, whose prompts queue at members that wait for a core. A first version sent a request to the blocks' standbys when the holders
+are at 85% of a deadline, and multiplied each member's predicted prompt time by its reported wait for a core. With `surge --duration-s 40 --stolen-share 0.1 --token-s 0.00002 --rate 1.5 --max-prompt-stretch 5 --kernel-s 0.26`:
 
 | | On time | Late |
 |---|---|---|
@@ -88,4 +88,4 @@ are at 85% of a deadline, and multiplies each member's predicted prompt time by 
 | Reported waits | 86.8% | 0.7% |
 | Both | 92.4% | 0.2% |
 
-The gain is near the noise, and the simulation refuses where the VMs were late. It needs a run on real machines first.
+The gain is near the noise, and the simulation refuses where the VMs were late. [A change of leader](leader-change.md) has the version that was kept.

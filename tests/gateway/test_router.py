@@ -12,7 +12,13 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.router import MAX_ROTATION_DURATION_S, MIN_STANDBY_DURATION_S, RoutedJob, Router
+from shardex.gateway.scheduler.routing.router import (
+    MAX_ROTATION_DURATION_S,
+    MIN_STANDBY_DURATION_S,
+    RoutedJob,
+    Router,
+    RouteRating,
+)
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
@@ -51,13 +57,15 @@ def select_route(router, previous_members=(), job=JOB):
     return router.create_route("model", router.select_members(job, previous_members), False, job.is_compute_bound)
 
 
-def count_routes(router, layout, job_count, prompt_token_count=24, is_waiting=False, planner=None):
+def count_routes(router, layout, job_count, prompt_token_count=24, is_waiting=False, planner=None, can_add_chain=False):
     """Start jobs that never end. Return the number on each route."""
     counts, planner = collections.Counter(), planner or Planner(Deadlines())
     for _ in range(job_count):
         job = planner.create_reservation("model", layout, "account", prompt_token_count, 0, 100, 0.0)
         members = router.select_members(
-            RoutedJob("model", job.sizes, False, lambda each, job=job: planner.rate_route(job, each, 0.0))
+            RoutedJob(
+                "model", job.sizes, False, lambda each, job=job: planner.rate_route(job, each, 0.0), can_add_chain
+            )
         )
         planner.start_attempt(job, members, 0.0)
         if not is_waiting:
@@ -249,3 +257,54 @@ def test_jobs_stay_with_a_standby_for_a_while_after_its_holder_has_recovered(mod
     assert list(count_routes(router, model.layout, 250)) == [detour]
     clock.now_s += MIN_STANDBY_DURATION_S
     assert [route[1] for route in count_routes(router, model.layout, 5)] == [holder]
+
+
+def add_standbys(directory, block_indexes):
+    standbys = [LinkingMember(f"standby-{index}", directory.members) for index in block_indexes]
+    for index, member in zip(block_indexes, standbys, strict=True):
+        member.usable_blocks, member.address = {("model", index)}, NodeAddress(member.member_id, "host", 1)
+        directory.members[member.member_id] = member
+        directory.loaders["model", index].append(member)
+    return standbys
+
+
+@pytest.mark.parametrize(("job_count", "can_add_chain", "chain_count"), [(10, True, 1), (90, True, 2), (90, False, 1)])
+def test_standbys_share_a_backlog_of_prompts_over_links_that_were_opened_ahead(
+    model, job_count, can_add_chain, chain_count
+):
+    router, directory = create_router(1)
+    standbys = add_standbys(directory, range(BLOCK_COUNT))
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
+    counts = count_routes(router, model.layout, job_count, 1500, is_waiting=True, can_add_chain=can_add_chain)
+    assert list(counts)[1:] == [tuple(standbys)] * (chain_count - 1)
+    assert min(counts.values()) > job_count / 4
+    assert not any(router.create_route("model", standbys, False, False).relayed_edges[1:-1])
+
+
+def test_standby_chain_has_the_holder_of_a_block_without_a_standby_and_no_member_that_unloaded_its_block():
+    router, directory = create_router(1)
+    holders, standbys = list(directory.members.values()), add_standbys(directory, [0, 2, 3])
+    job = JOB._replace(rate_route=lambda each: RouteRating(0.9 if each == holders else 0.5, 1.0), can_add_chain=True)
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
+    assert router.select_members(job) == [standbys[0], holders[1], *standbys[1:]]
+    standbys[0].usable_blocks = set()
+    assert router.select_members(job) == holders
+
+
+def test_standbys_take_jobs_only_while_they_have_room_and_until_the_surge_has_passed(monkeypatch):
+    clock = types.SimpleNamespace(now_s=1000.0)
+    monkeypatch.setattr("shardex.gateway.scheduler.routing.router.get_monotonic_s", lambda: clock.now_s)
+    router, directory = create_router(1)
+    standbys = add_standbys(directory, range(BLOCK_COUNT))
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
+
+    def is_shared(holder_utilization, standby_utilization):
+        def rate_route(members):
+            return RouteRating(standby_utilization if members == standbys else holder_utilization, 1.0)
+
+        return router.select_members(JOB._replace(rate_route=rate_route, can_add_chain=True)) == standbys
+
+    assert not any([is_shared(0.7, 0.1), is_shared(0.85, 0.75), is_shared(1.2, 0.9)])
+    assert [is_shared(0.85, 0.5), is_shared(0.6, 0.5), is_shared(0.5, 0.6)] == [True, True, False]
+    clock.now_s += MIN_STANDBY_DURATION_S
+    assert not is_shared(0.6, 0.5)

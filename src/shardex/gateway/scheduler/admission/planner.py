@@ -330,10 +330,12 @@ class Planner:
         self.step_shares = step_shares
         self._cycle_s, self.mean_latency_s = cycle_s, latency_sum_s / (stream_count or 1)
         self._shared_delay_s = _find_shared_delay_s(
-            [each.step_delay_s for each in self.routes.values() if each.streams]
+            [max(each.step_delay_s, each.lasting_delay_s) for each in self.routes.values() if each.streams]
         )
         for route in self.routes.values():
             self._update_pacing(route)
+            if not route.streams:
+                route.lasting_delay_s = self._shared_delay_s
         self.pressure = max(self._measure_loop_pressure(elapsed_s, loop_delay_s), _find_shared_pressure(samples))
         self.limit.update_limit(self.pressure, elapsed_s, self.is_overloaded)
 

@@ -123,8 +123,8 @@ class RouteLoad:
         self.is_slow = False  # Its steps exceed their target.
         self.used_at_s = now_s
         self.step_delay_s = 0.0  # What the cost model does not explain.
+        self.lasting_delay_s = 0.0  # Its longer average. Without streams, it is that of the other routes.
         self._prompt_fit, self._shared_fit = LatencyFit(), shared_fit
-        self._lasting_delay_s = 0.0
         self._overdue_s = 0.0  # Of the prompts that still wait.
         self._prompt_utilization = 0.0  # The largest share of its slack that a recent prompt used.
         self._latency_sum_s, self._step_count = 0.0, 0  # Of the steps since the last update.
@@ -192,7 +192,7 @@ class RouteLoad:
             return utilization
         max_step_s = MAX_STEP_SHARE * self.costs.token_interval_s
         step_s = self._compute_step_s(job.step_s, 1)
-        delay_s = max(self.step_delay_s, self._lasting_delay_s if self.streams else shared_delay_s)
+        delay_s = max(self.step_delay_s, self.lasting_delay_s if self.streams else shared_delay_s)
         return max(utilization, step_s / max_step_s, (step_s + delay_s) / (max_step_s + job.step_slack_s))
 
     def take_frame(self, now_s: float) -> list[tuple[Reservation, Callable[[], None]]]:
@@ -239,7 +239,7 @@ class RouteLoad:
         waiting_s = sum([job.step_s for job in self.prompts])
         self.step_delay_s = max(0.0, self.latency_s - self._compute_step_s(-waiting_s, -len(self.prompts)))
         lasting_gain = 1 - 0.5 ** (elapsed_s / _LASTING_HALF_LIFE_S)
-        self._lasting_delay_s += lasting_gain * (self.step_delay_s - self._lasting_delay_s)
+        self.lasting_delay_s += lasting_gain * (self.step_delay_s - self.lasting_delay_s)
         waits_s = {job: now_s - job.started_at_s - self.network_s for job in self.prompts if job.started_at_s < now_s}
         overdue_s = [
             wait_s - self._prompt_fit.stretch * job.predicted_s

@@ -4,6 +4,7 @@
 - Jobs fill one chain before the next, so that they share frames. The chain that is filled first rotates.
 - A job leaves its chain only at a block whose member cannot take it, and a failover keeps its healthy members.
 - Jobs that had to use a standby keep new ones with them for a while, although its block's holder has recovered.
+- While every chain is near a deadline, as in a surge, the standbys form one more. Placement takes seconds to add any.
 - Where computation outweighs a hop, a faster member gains more than a larger batch, so each is drawn by its speed.
 """
 
@@ -32,6 +33,9 @@ MAX_ROTATION_DURATION_S = 480.0  # In this time, each of a model's chains has a 
 # A return to the holder adds a route, whose frames cost the same however few streams it has.
 MIN_STANDBY_DURATION_S = 20.0
 _RELAYED_EDGE_COST = 4  # A direct edge between regions costs 1, so no exchange gives up a direct edge for distance.
+# Above this utilization, holders share their jobs with standbys. Those take none above it, for their own models' sake.
+SURGE_UTILIZATION = 0.8
+MIN_STANDBY_GAIN = 0.15  # Of utilization, to open their route. A long prompt alone gains less.
 
 _MemberFilter = Callable[[MemberState], bool]
 _Chain = list[MemberState | None]  # By block index; None if the block has no healthy holder.
@@ -53,6 +57,7 @@ class RoutedJob(NamedTuple):
     sizes: Sequence[JobSize]  # By block index. Members whose limits are lower are skipped.
     is_compute_bound: bool = False
     rate_route: Callable[[Sequence[MemberState]], RouteRating] = lambda _: RouteRating(0.0, 0.0)
+    can_add_chain: bool = False  # False while all members are delayed, which another route's frames would worsen.
 
 
 class _ModelChains:
@@ -71,6 +76,8 @@ class _ModelChains:
         self.turn_started_at_s = 0.0
         self.detour: list[MemberState] = []  # The latest route that no chain could provide.
         self.detour_started_at_s = 0.0
+        self.standby_chain: _Chain = []
+        self.surge_until_s = 0.0  # Until then, `standby_chain` gets the jobs for which it is the better route.
 
 
 class Router:
@@ -119,7 +126,8 @@ class Router:
             if model.regions.record_measurements():
                 model.holders = []
                 self._update_chains(manifest_id, block_count)
-            for chain in (*model.chains, *model.regions.unmeasured_pairs):
+            self._arrange_standbys(manifest_id, model)
+            for chain in (*model.chains, model.standby_chain, *model.regions.unmeasured_pairs):
                 for sender, receiver in itertools.pairwise(chain):
                     if sender and receiver and not is_linked(sender, receiver):
                         self._links.request_link(sender, receiver, self._now_s)
@@ -150,7 +158,8 @@ class Router:
                 return members
             candidates.append((max(1.0, utilization), utilization >= 1, fill, members))
         if candidates:
-            return min(candidates, key=lambda each: each[:3])[3]
+            members = min(candidates, key=lambda each: each[:3])[3]
+            return self._share_with_standbys(job, model, members) if job.can_add_chain else members
         members = self._compose_route(job, chains, ())
         if members != model.detour:
             model.detour, model.detour_started_at_s = members, self._now_s
@@ -172,14 +181,45 @@ class Router:
                 relayed_edges[index : index + 2] = True, True
         return Route(members, relayed_edges, linked_by_s)
 
+    def _arrange_standbys(self, manifest_id: str, model: _ModelChains) -> None:
+        """Keep the standbys that are still healthy, so that their links last. A block without one has a holder."""
+        chain: _Chain = []
+        for block_index, holder in enumerate(model.chains[0] if model.chains else ()):
+            key = manifest_id, block_index
+            standbys = [
+                each
+                for each in self._directory.loaders[key]
+                if each.chain_block != key and each.is_healthy(self._now_s) and each not in (*chain, *model.chains[0])
+            ]
+            standbys = [each for each in standbys if each in model.standby_chain] or standbys
+            chain.append(self._generator.choice(standbys) if standbys else holder)
+        model.standby_chain = chain
+
+    def _share_with_standbys(self, job: RoutedJob, model: _ModelChains, chain: list[MemberState]) -> list[MemberState]:
+        """Return `chain`, or the standbys' if that is better."""
+        utilization, is_surging = job.rate_route(chain).utilization, self._now_s < model.surge_until_s
+        if utilization < SURGE_UTILIZATION and not is_surging:
+            return chain
+        members = [each for each in model.standby_chain if each]
+        max_utilization = min(SURGE_UTILIZATION, utilization - (0.0 if is_surging else MIN_STANDBY_GAIN))
+        if not self._can_take_job(job, members) or job.rate_route(members).utilization >= max_utilization:
+            return chain
+        if utilization >= SURGE_UTILIZATION:
+            model.surge_until_s = self._now_s + MIN_STANDBY_DURATION_S
+        return members
+
+    def _can_take_job(self, job: RoutedJob, members: list[MemberState]) -> bool:
+        return len(members) == len(job.sizes) and all(
+            (job.manifest_id, index) in member.usable_blocks and self._has_room(member, job.sizes[index])
+            for index, member in enumerate(members)
+        )
+
     def _can_keep_detour(self, job: RoutedJob, model: _ModelChains) -> bool:
         """Return whether the job should join the streams of a recent route through standbys."""
         if not model.detour or self._now_s >= model.detour_started_at_s + MIN_STANDBY_DURATION_S:
             return False
-        for index, (member, size) in enumerate(zip(model.detour, job.sizes, strict=True)):
-            is_usable = (job.manifest_id, index) in member.usable_blocks and self._has_room(member, size)
-            if not (is_usable and member.load.job_count):
-                return False
+        if not (self._can_take_job(job, model.detour) and all(member.load.job_count for member in model.detour)):
+            return False
         utilization, fill = job.rate_route(model.detour)
         return utilization < 1 and (fill < 1 or len(model.chains) == 1)
 

@@ -1,0 +1,55 @@
+# A change of the most popular model
+
+## Problem
+
+[At full size](tail-at-scale.md), 0.85% of the requests were late without a fault, mostly those of the newest leaders, and only 0.05% were refused. A new leader gets 467 requests/s.
+In `benchmarks.placement` it has 14 to 17 chains for the first 6 to 8 s, so each gets about 30 prompts/s, which is all that a chain can compute where its members have 60% of a core.
+
+## What reproduced it
+
+A *slice* of the co-op ran on seven cores: 30 members, five chains, 40 ms round trips through a TUN device, and competing processes. One chain got 20 to 28 `full` requests/s.
+
+| Slice | Late, of the surging model's admitted requests |
+|---|---|
+| One gateway; 6 blocks for 10 s, three runs | 0 of 730. First tokens took up to 1.33 s, and steps up to 0.36 s. |
+| 8 blocks for 24 s | 0 of 410; 150 were refused. |
+| The gateway has a quarter of a core | 10 of 174 |
+
+So admission did not lag. It does fill a chain until its streams have 0.8 s of lead and gain none. What the slice lacked was the **tick** of a busy gateway, which holds tokens for up to 1 s.
+A token waited until 0.25 s before its deadline, and that deadline counted from its admission, so it omitted the client's way to the front end and other schedulers' refusals.
+A stream with a normal lead never comes so near. One of a surge does at every tick. That also fits the load machine whose own delay tripled its misses, and a later run on 1,512 members, where most misses were those of models with 7 or 8 blocks.
+
+With the longest tick forced, two gateways and 7 blocks, on two seeds:
+
+| A stream's least distance from a deadline | Before | From its arrival, and 0.7 s |
+|---|---|---|
+| Streams under 0.4 s | 43%, 28% | 0%, 0.5% |
+| The nearest 1%, s | 0.16, 0.06 | 0.55, 0.55 |
+
+No stream was late in either, since the slice has no refusal by another scheduler and no busy front end.
+
+## Capacity at once
+
+| Option | Result |
+|---|---|
+| Fewer chains for the leaders: their load to the power 0.8 or 0.65, a larger reserve, or a lower pressure ratio | Not kept. On 3,000 simulated members, a new leader had 10 or 11 chains instead of 9, while the p90 of streams per chain rose from 153 to between 185 and 248. |
+| Faster reports and rounds | Not built. Loading, the probe and the links would remain, and the first seconds are the same. |
+| **The standbys form a chain** | Kept. 88% of the small models' chains have a standby for every block. |
+
+`python -m benchmarks.slow_machines --duration-s 30 --stolen-share 0.1 --token-s 0.00004 --max-prompt-stretch 2 --kernel-s 0.23`, on seven seeds. The overload is `calm --rate 6 --core-count 3`.
+
+| | `surge`: on time | Overload: on time / late, % of offered |
+|---|---|---|
+| Before | 98.57% | 31.4 / 0 |
+| Standbys, whose links are opened ahead | 99.98% | 24.0 / **12.0** |
+| Also, remote prompts do not count toward the load limit; not kept | 99.95% | 24.1 / 12.3 |
+| Instead, an unused route inherits the others' delay over 4 s (kept) | 99.98% | 33.4 / 0.05 |
+| The same, but standbys serve at any pressure | 99.93% | 26.9 / 9.5 |
+
+In an overload, the delay varied between half and 1.5 times its target. Every lull opened a route of standbys, which had no history of its own and took streams for a minute.
+Without links in advance, 27 prompts waited for them uncounted and then started together.
+
+## Wrong guesses
+
+- **The send window of 48 KiB throttles a cold link.** A frame's time on the link rose only from 21 to 28 ms.
+- **Churn defers placement's moves for 30 s.** Only a member that is new to the registry does.
