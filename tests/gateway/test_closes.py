@@ -7,6 +7,7 @@ import pytest
 from shardex.accounting import layout
 from shardex.accounting.closes import CLOSE_TIMEOUT_S, LOOKUP_INTERVAL_S
 from shardex.accounting.seals import SealedRequestError
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, RENEWAL_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.ledger.records import Outcome
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
@@ -78,19 +79,42 @@ async def test_member_that_skipped_work_after_the_last_record_is_convicted(harne
     ]
 
 
+async def run_jobs_until_paused(scheduler):
+    """Return the number of jobs, which must be within the window."""
+    for job_count in range(MIN_WINDOW_JOB_COUNT + 2):
+        if scheduler.list_paused_ids():
+            return job_count
+        await scheduler.run_request("")
+    raise AssertionError("the window has not filled")
+
+
 @simulate
-async def test_drawn_member_gets_no_job_from_another_scheduler_until_its_verdict(harness, gateway):
+async def test_drawn_member_gets_few_jobs_from_another_scheduler_until_its_verdict(harness, gateway):
     successor = await harness.start_gateway("successor")
     frontend, request = await start_stream(harness, gateway)
     harness.verdict_delay_s = 20
     gateway.kill()
     await request.close_stream(frontend, 30, 25, "b")
-    for _ in range(15):
+    await asyncio.sleep(3)
+    assert await run_jobs_until_paused(successor) >= RENEWAL_JOB_COUNT
+    for _ in range(10):
         await asyncio.sleep(1)
-        assert "b" in successor.list_paused_ids()
-    assert successor.list_paused_ids() == ["b"]
+        assert successor.list_paused_ids() == ["b"]
     await asyncio.sleep(10)
     assert not successor.list_paused_ids()
+
+
+@simulate
+async def test_close_limits_the_window_of_its_own_gateway_and_fills_that_of_the_next_scheduler(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    frontend.is_successor, harness.verdict_delay_s = True, 100
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "b")
+    await asyncio.sleep(3)
+    assert await run_jobs_until_paused(frontend) >= MIN_WINDOW_JOB_COUNT
+    await harness.move_members(successor := await harness.start_gateway("successor"))
+    await asyncio.sleep(3)
+    assert successor.list_paused_ids() == ["b"]
 
 
 @simulate
@@ -104,8 +128,9 @@ async def test_concurrent_closes_share_the_writes_of_their_claims(harness, gatew
     frontend.store.write_delay_s = 0.5
     async with asyncio.timeout(10):  # One write per close would take 20 s.
         await asyncio.gather(*(each.close_stream(frontend, 30, 25, "b") for each in requests))
-    assert successor.list_paused_ids() == ["b"]
     assert (await harness.cooperative.reader.get_balance("requester")).spent_credit == len(requests) * 4 * 25
+    await run_jobs_until_paused(successor)
+    assert successor.list_paused_ids() == ["b"]
 
 
 @simulate

@@ -5,6 +5,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from shardex.audit.lag import RENEWAL_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.audit.rates import MAX_LAG_JOB_COUNT, MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
@@ -50,7 +51,7 @@ async def test_moved_member_gets_no_job_until_its_old_check_resolves(harness, ga
 
 
 @simulate
-async def test_running_jobs_of_the_old_scheduler_count_and_their_draws_fill_the_window(harness, gateway):
+async def test_running_jobs_of_the_old_scheduler_count_and_their_draws_limit_the_window(harness, gateway):
     other = await harness.start_gateway("other")
     requests = [await gateway.open_request() for _ in range(3)]
     await harness.move_members(other)
@@ -60,10 +61,33 @@ async def test_running_jobs_of_the_old_scheduler_count_and_their_draws_fill_the_
     for request in requests:
         await request.commit_record(10, "b")
     await asyncio.sleep(2 * RENEWAL_INTERVAL_S)
+    assert (other.list_paused_ids(), other.members[1].lag.get_lag()) == ([], 3)
+    await asyncio.gather(*(other.run_request("") for _ in range(RENEWAL_JOB_COUNT)))
+    await asyncio.sleep(2 * RENEWAL_INTERVAL_S)
     assert other.list_paused_ids() == ["b"]
     await asyncio.sleep(5 + RELEASE_TIMEOUT_S)
     assert (other.list_paused_ids(), other.members[1].lag.get_lag()) == ([], 0)
-    assert all(len(member.released_ids) == 3 for member in harness.members)
+    assert all(len(member.released_ids) == 3 + RENEWAL_JOB_COUNT for member in harness.members)
+
+
+@simulate
+async def test_long_stream_at_the_old_scheduler_causes_writes_only_as_new_jobs_end(harness, gateway):
+    other = await harness.start_gateway("other")
+    await gateway.open_request()
+    await harness.move_members(other)
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    tables = [each.auditor._claims._rows._table for each in (gateway, other)]
+    revisions = [dict(each.revisions) for each in tables]
+    await asyncio.sleep(60)
+    assert [each.revisions for each in tables] == revisions
+    for _ in range(MAX_LAG_JOB_COUNT):
+        await other.run_request("")
+        await asyncio.sleep(0.1)
+        assert other.members[1].lag.get_lag() < 4 * RENEWAL_JOB_COUNT
+    await asyncio.gather(*(other.run_request("") for _ in range(200)))
+    assert other.list_paused_ids() == MEMBER_IDS
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    assert other.list_paused_ids() == []
 
 
 @simulate

@@ -3,9 +3,12 @@
 Only a member's scheduler starts its jobs, so one window counts them all. After a change of scheduler, other gateways
 may still have jobs or checks of the member. They announce those as claims, which the new window counts:
 
-- A claim with an open check fills the window, because the member's lag since that check is unknown here.
+- An exclusive claim has an open check. It fills the window, because the member's lag since that check is unknown here.
 - A claim of running jobs counts them. Any of them may end with a draw before its gateway renews the claim, so the
-  window also counts every job that ends here meanwhile.
+  window also counts every job that ends here meanwhile, as it would past a check of its own.
+- Such a claim is renewed on request, which the new scheduler makes after RENEWAL_JOB_COUNT jobs. A draw in between
+  needs no write, because the window already counts from before it. If the check is still open at the request, the
+  answer fills the window.
 """
 
 import math
@@ -17,6 +20,7 @@ from shardex.audit.rates import MAX_LAG_JOB_COUNT
 MIN_WINDOW_JOB_COUNT = 64
 # A skipped job pays at most 7 colluding followers, so the forfeited stake exceeds what this share of it can gain.
 WINDOW_STAKE_SHARE = 1 / 8
+RENEWAL_JOB_COUNT = MIN_WINDOW_JOB_COUNT // 4
 
 
 class Claim(NamedTuple):
@@ -33,10 +37,12 @@ class _CheckOffset(NamedTuple):
 
 
 class _ForeignClaim(NamedTuple):
+    is_exclusive: bool
     running_count: int
-    received_ended_count: int  # When this renewal arrived.
-    # When the previous renewal arrived, which is about when this one was made. -inf fills the window.
-    covered_ended_count: float
+    received: _CheckOffset  # When this renewal arrived.
+    # When the previous renewal arrived, which is about when this one was made. It counts like an open check since then.
+    # None fills the window.
+    covered: _CheckOffset | None
 
 
 class LagWindow:
@@ -67,7 +73,7 @@ class LagWindow:
         offset: float = next(iter(self._open_checks.values())).ended_count if self._open_checks else self._ended_count
         for claim in self._foreign_claims.values():
             running_count += claim.running_count
-            offset = min(offset, claim.covered_ended_count)
+            offset = min(offset, claim.covered.ended_count if claim.covered else -math.inf)
         return running_count + self._ended_count - offset
 
     def get_utilization(self) -> float:
@@ -75,8 +81,10 @@ class LagWindow:
         if self._blocking_check_ids:
             return 1.0
         utilization = self.get_lag() / MAX_LAG_JOB_COUNT
-        if self._open_checks:
-            oldest = next(iter(self._open_checks.values()))
+        offsets = [next(iter(self._open_checks.values()))] if self._open_checks else []
+        if self._foreign_claims:
+            offsets += [claim.covered for claim in self._foreign_claims.values() if claim.covered]
+        for oldest in offsets:
             job_fraction = (self._ended_count - oldest.ended_count - 1) / (MIN_WINDOW_JOB_COUNT + oldest.running_count)
             max_credit = WINDOW_STAKE_SHARE * self._stake_credit or 1
             utilization = max(utilization, min(job_fraction, (self._ended_credit - oldest.ended_credit) / max_credit))
@@ -93,8 +101,12 @@ class LagWindow:
         self.running_count -= 1
         self._ended_credit += credit
         if check_id is not None:
-            self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit, self.running_count)
+            self.open_check(check_id)
         self._ended_count += 1
+
+    def open_check(self, check_id: Hashable) -> None:
+        """Count the member's jobs from now until `resolve_check(check_id)`."""
+        self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit, self.running_count)
 
     def block_until_resolved(self, check_id: Hashable) -> None:
         """Keep the window full until `resolve_check(check_id)`."""
@@ -104,22 +116,41 @@ class LagWindow:
         self._open_checks.pop(check_id, None)
         self._blocking_check_ids.discard(check_id)
 
-    def create_claim(self) -> Claim | None:
-        """Return the claim of a gateway that does not own the member, or None if it has nothing left to count."""
-        has_check = bool(self._open_checks or self._blocking_check_ids)
-        return Claim(has_check, self.running_count) if has_check or self.running_count else None
+    def create_claim(self, stored: Claim | None = None) -> Claim | None:
+        """Return the claim of a gateway that does not own the member, or None if it has nothing left to count.
 
-    def apply_claim(self, gateway_id: Hashable, claim: Claim | None) -> None:
+        Return `stored`, its current claim, while that still bounds the member's lag closely. A renewal passes None.
+        """
+        has_check = bool(self._open_checks or self._blocking_check_ids)
+        if not (has_check or self.running_count):
+            return None
+        if stored and (ended_count := stored.running_count - self.running_count) >= 0:
+            if self._open_checks and not (stored.is_exclusive or self._blocking_check_ids):
+                return stored
+            if stored.is_exclusive == has_check and ended_count < RENEWAL_JOB_COUNT:
+                return stored
+        return Claim(has_check, self.running_count)
+
+    def needs_renewal(self) -> bool:
+        """Return whether the member's scheduler should ask for the renewal of another gateway's claim."""
+        return any(
+            claim.covered is None
+            or self._ended_count - claim.received.ended_count >= RENEWAL_JOB_COUNT
+            or self._ended_count - claim.covered.ended_count >= 2 * RENEWAL_JOB_COUNT
+            for claim in self._foreign_claims.values()
+            if not claim.is_exclusive
+        )
+
+    def apply_claim(self, gateway_id: Hashable, claim: Claim | None, is_recent: bool = False) -> None:
         """Count another gateway's new or renewed claim; None ends it.
 
-        A new one fills the window until its first renewal, because its age is unknown.
+        A new one fills the window until its first renewal, because its age is unknown, unless it `is_recent`.
         """
         previous = self._foreign_claims.pop(gateway_id, None)
-        received_ended_count = self._ended_count
+        running_count = self.running_count + max(each.running_count if each else 0 for each in (previous, claim))
+        received = _CheckOffset(self._ended_count, self._ended_credit, running_count)
         if previous:  # Its jobs that have ended since count against this gateway's checks.
             self._ended_count += max(0, previous.running_count - (claim.running_count if claim else 0))
         if claim:
-            covered_ended_count = previous.received_ended_count if previous and not claim.is_exclusive else -math.inf
-            self._foreign_claims[gateway_id] = _ForeignClaim(
-                claim.running_count, received_ended_count, covered_ended_count
-            )
+            covered = previous.received if previous else received if is_recent else None
+            self._foreign_claims[gateway_id] = _ForeignClaim(*claim, received, None if claim.is_exclusive else covered)

@@ -19,7 +19,7 @@ class Gateways:
         self.down_indices: set[int] = set()
         self._world = world
         self._members = [member for holders in world.holders for member in holders]
-        self._rows: list[_Row] = [self._create_row(index) for index in range(world.scenario.gateway_count)]
+        self._rows: list[_Row] = [self._create_row(index, {}) for index in range(world.scenario.gateway_count)]
         self._mirrored_rows = list(self._rows)  # What the other gateways have received.
         self._publishing_indices: set[int] = set()
 
@@ -69,7 +69,7 @@ class Gateways:
         for check in checks:
             check.restart_at_adopter(adopter_index, has_saved_edges)
         for index in (adopter_index, gateway_index):
-            self._write_row(index, self._create_row(index))
+            self._write_row(index, self._create_row(index, {}), self._members)
             self.update_claims(index)
 
     def update_claims(self, gateway_index: int) -> None:
@@ -78,33 +78,37 @@ class Gateways:
             self._publishing_indices.add(gateway_index)
             self._world.resume_process(self._publish_claims(gateway_index), UPDATE_INTERVAL_S)
 
-    def _create_row(self, gateway_index: int) -> _Row:
-        claims = (
-            (each, Claim(True) if each.scheduler_index == gateway_index else each.windows[gateway_index].create_claim())
-            for each in self._members
-        )
-        return {member: claim for member, claim in claims if claim}
+    def _create_row(self, gateway_index: int, stored_row: _Row) -> _Row:
+        claims = {each: each.windows[gateway_index].create_claim(stored_row.get(each)) for each in self._members}
+        claims |= {each: Claim(True) for each in self._members if each.scheduler_index == gateway_index}
+        return {member: claim for member, claim in claims.items() if claim}
 
     def _publish_claims(self, gateway_index: int) -> Process:
-        renewal_due_s = 0.0
+        request_due_s, requested_members = 0.0, list[Member]()
         while gateway_index not in self.down_indices:
-            row = self._create_row(gateway_index)
-            has_running_jobs = any(claim.running_count for claim in row.values())
-            if row != self._rows[gateway_index] or (has_running_jobs and self._world.now_s >= renewal_due_s):
-                self._write_row(gateway_index, row)
-                renewal_due_s = self._world.now_s + RENEWAL_INTERVAL_S
-            if not has_running_jobs:
+            stored_row = self._rows[gateway_index]
+            kept_row = {key: claim for key, claim in stored_row.items() if key not in requested_members}
+            row = self._create_row(gateway_index, kept_row)
+            if members := [each for each in self._members if row.get(each) != kept_row.get(each)] + requested_members:
+                self._write_row(gateway_index, row, list(dict.fromkeys(members)))
+            if not (counted_members := [member for member, claim in row.items() if not claim.is_exclusive]):
                 break
-            yield UPDATE_INTERVAL_S
+            requested_members = []
+            if self._world.now_s >= request_due_s:
+                requested_members = [
+                    each for each in counted_members if each.windows[each.scheduler_index].needs_renewal()
+                ]
+                request_due_s = self._world.now_s + RENEWAL_INTERVAL_S * bool(requested_members)
+            yield UPDATE_INTERVAL_S + MIRROR_DELAY_S * bool(requested_members)
         self._publishing_indices.remove(gateway_index)
 
-    def _write_row(self, gateway_index: int, row: _Row) -> None:
+    def _write_row(self, gateway_index: int, row: _Row, written_members: list[Member]) -> None:
         self._rows[gateway_index] = row
-        self._world.resume_process(self._mirror_row(gateway_index, row), MIRROR_DELAY_S)
+        self._world.resume_process(self._mirror_row(gateway_index, row, written_members), MIRROR_DELAY_S)
 
-    def _mirror_row(self, gateway_index: int, row: _Row) -> Process:
+    def _mirror_row(self, gateway_index: int, row: _Row, written_members: list[Member]) -> Process:
         self._mirrored_rows[gateway_index] = row
-        for member in self._members:
+        for member in written_members:
             if member.scheduler_index != gateway_index:
                 member.windows[member.scheduler_index].apply_claim(gateway_index, row.get(member))
         yield from ()

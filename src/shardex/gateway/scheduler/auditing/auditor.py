@@ -7,12 +7,13 @@ import dataclasses
 import functools
 import logging
 import math
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from shardex.accounting.standings import IDLE_TIMEOUT_S as STANDING_IDLE_TIMEOUT_S
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.draw import AuditEpoch, compute_draw, compute_screen_rate, select_check
+from shardex.audit.lag import LagWindow
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import DISPUTED_MEMBER_RATE, AuditRates
@@ -118,6 +119,7 @@ class Auditor:
         self._release_tasks: set[asyncio.Task[None]] = set()
         self._committing_route_count = 0  # Of those whose release waits only for durable resolutions.
         self._deferred_members = collections.Counter[MemberState]()  # Their check lacks its manifest, or its record.
+        self._closing_check_ids = collections.Counter[CheckId]()  # Drawn by a close that is being written.
         node.registry.ownership.add_listener(self._handle_move)
 
     @property
@@ -217,10 +219,14 @@ class Auditor:
             disposition = Disposition.ESCALATION  # It replaces the provisional check that this gateway has adopted.
         return disposition, compute_screen_rate(rates, min_rate)
 
-    async def claim_members(self, member_ids: list[str], stack: contextlib.ExitStack) -> None:
-        """Keep every scheduler from giving these members a job until `stack` is closed."""
-        stack.enter_context(self._defer_members(member_ids))
-        await self._claims.claim_members(each for each in member_ids if not self._claims.has_claim(each))
+    async def claim_members(self, receipts: list[Receipt], stack: contextlib.ExitStack) -> None:
+        """Have the windows of a close's drawn members count from now. Close `stack` once their checks have started."""
+        check_ids, member_ids = collections.Counter(map(get_check_id, receipts)), [each.member_id for each in receipts]
+        self._closing_check_ids += check_ids
+        stack.callback(self._closing_check_ids.__isub__, check_ids)
+        stack.enter_context(self._defer_members(member_ids, LagWindow.open_check))
+        unclaimed_ids = (each for each in member_ids if not self._claims.has_claim(each))
+        await self._claims.claim_members(unclaimed_ids, is_exclusive=False)
 
     def compute_screen_fee(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> int:
         """Return the expected pay for screens of `jobs`. Call before `start_checks`."""
@@ -359,8 +365,8 @@ class Auditor:
             self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
 
     async def _prepare_adoption(self, checks: list[OpenCheck]) -> None:
-        jobs = (check.job for check in checks if check.job.disposition.opens_check)
-        await self._claims.claim_members(job.signed_receipt.receipt.member_id for job in jobs)
+        receipts = (check.job.signed_receipt.receipt for check in checks if check.job.disposition.opens_check)
+        await self._claims.claim_members((each.member_id for each in receipts), is_exclusive=True)
         if any(check.job.signed_receipt.receipt.ticket_id in self._attempts for check in checks):
             await refresh_suspensions(self._node.registry)  # For `_has_suspensions`.
 
@@ -386,12 +392,14 @@ class Auditor:
         task.add_done_callback(self._adoption_tasks.discard)
 
     @contextlib.contextmanager
-    def _defer_members(self, member_ids: list[str]) -> Iterator[None]:
-        """Fill the windows of members whose checks cannot start yet."""
+    def _defer_members(
+        self, member_ids: list[str], limit_window: Callable[[LagWindow, object], None]
+    ) -> Iterator[None]:
+        """Limit the windows of members whose checks cannot start yet."""
         members, pause_id = list(map(self._directory.get_member, member_ids)), object()
         self._deferred_members.update(members)
         for member in members:
-            member.lag.block_until_resolved(pause_id)
+            limit_window(member.lag, pause_id)
         try:
             yield
         finally:
@@ -400,7 +408,8 @@ class Auditor:
                 member.lag.resolve_check(pause_id)
 
     async def _adopt_after_refresh(self, checks: list[OpenCheck]) -> None:
-        with self._defer_members([check.job.signed_receipt.receipt.member_id for check in checks]):
+        member_ids = [check.job.signed_receipt.receipt.member_id for check in checks]
+        with self._defer_members(member_ids, LagWindow.block_until_resolved):
             await retry_until_available(self._node.registry.manifests.refresh)
         if self._node.registry.get_manifest(checks[0].job.signed_receipt.receipt.manifest_id):
             self.adopt_checks(checks)
@@ -447,7 +456,9 @@ class Auditor:
                 return check.task
             check.cancel()  # The job's final check replaces its provisional one.
         driver = CheckDriver(self._node, self._checker, self._budgets, route, job)
-        if is_adopted:
+        if check_id in self._closing_check_ids and not check:  # An adopted provisional check is of unknown age.
+            route.members[check_id[1]].lag.open_check(check_id)
+        elif is_adopted:
             driver.block_window()
         self._checks[check_id] = _Check(job, driver, start_task(self._run_check(driver, job, is_adopted)))
         return self._checks[check_id].task

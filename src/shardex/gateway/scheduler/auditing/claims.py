@@ -10,12 +10,12 @@ A gateway has a claim on each member that it owns, or still has running jobs or 
 For example, gateway A crashes with one open check, of member M, and B takes over its members. A's claims keep them all
 from work until C adopts A's log. B then removes those claims, and only M waits, until C has its verdict.
 
-The claims of an idle co-op, or of one whose members stay where they are, cause no writes.
+No claim is written periodically. A scheduler asks for the renewal of the others' claims on a member by rewriting its
+own. So the writes follow the moved members' jobs, however long their old streams last.
 """
 
 import asyncio
 import collections
-import math
 from collections.abc import Callable, Iterable
 
 from shardex.accounting import layout
@@ -23,6 +23,7 @@ from shardex.accounting.log import decode_heads
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.lag import Claim
 from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
 from shardex.gateway.scheduler.auditing.claim_rows import ClaimRows
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
@@ -31,8 +32,8 @@ from shardex.store.interface import Selector
 from shardex.tasks import run_periodically, run_together
 
 UPDATE_INTERVAL_S = 0.2
-RENEWAL_INTERVAL_S = 0.5  # Only for claims of running jobs.
-MAX_RENEWAL_AGE_S = 2 * RENEWAL_INTERVAL_S  # Until then, such a claim's gateway is taken to be running.
+RENEWAL_INTERVAL_S = 0.5  # The least time between two requests for renewals.
+IDLE_POLL_INTERVAL_S = 2.0  # Of the log of a gateway whose claims only count running jobs.
 _OWNER_CLAIM = Claim(is_exclusive=True)
 
 
@@ -56,12 +57,12 @@ class Claims:
         self._list_checked_members = list_checked_members
         self._owned_members: dict[str, MemberState] = {}
         self._departed_members: set[MemberState] = set()  # No longer owned, and still claimed.
-        # By member ID and writer ID: when another writer's claim on an owned member may first be void.
-        self._suspected_at_s: dict[tuple[str, str], float] = {}
+        self._other_claims: dict[tuple[str, str], Claim] = {}  # On owned members, by member ID and writer ID.
+        self._requested_ids: set[str] = set()  # The members whose claim another gateway has asked to renew.
         self._is_mirror_stale = True
-        self._renewal_due_s = 0.0
+        self._request_due_s = self._idle_poll_due_s = 0.0
         self._write_lock = asyncio.Lock()
-        self._pending_claims: dict[object, set[str]] = {}  # The member IDs of each waiting call of `claim_members`.
+        self._pending_claims: dict[object, dict[str, bool]] = {}  # Of each waiting `claim_members`, by member ID.
         self._ownership.add_listener(lambda member_id, _: self._apply_ownership(member_id))
         for member_id in self._ownership.list_owned_ids(gateway_id):
             self._apply_ownership(member_id)
@@ -86,12 +87,13 @@ class Claims:
         claim = self._rows.get_own_claim(member_id)
         return not self._is_mirror_stale and claim is not None and claim.is_exclusive
 
-    async def claim_members(self, member_ids: Iterable[str]) -> None:
+    async def claim_members(self, member_ids: Iterable[str], is_exclusive: bool) -> None:
         """Durably claim the members of checks that the writer is about to adopt, or to open with a close.
 
+        A close draws its checks now, so its claim need not be exclusive: the scheduler counts from its arrival.
         Concurrent calls share one write, because a lost machine leaves each front end dozens of closes.
         """
-        if not (own_ids := set(member_ids)):
+        if not (own_ids := dict.fromkeys(member_ids, is_exclusive)):
             return
         call_id = object()
         self._pending_claims[call_id] = own_ids
@@ -105,16 +107,26 @@ class Claims:
     async def _write_pending_claims(self) -> None:
         await self._rows.refresh()
         pending_claims = dict(self._pending_claims)
-        member_ids = sorted(set[str]().union(*pending_claims.values()))
-        claims = {each: self._rows.get_own_claim(each) or _OWNER_CLAIM for each in member_ids}
-        await self._rows.write_claims({key: claim._replace(is_exclusive=True) for key, claim in claims.items()})
+        claims: dict[str, Claim] = {}
+        for member_id, is_exclusive in sorted(item for each in pending_claims.values() for item in each.items()):
+            stored = self._rows.get_own_claim(member_id)
+            if is_exclusive or member_id in self._owned_members:
+                claims[member_id] = Claim(True, stored.running_count if stored else 0)
+            elif stored is None:
+                claims[member_id] = Claim(False)
+        await self._rows.write_claims(claims)
         await self._rows.include_own_writes()
+        self._requested_ids -= claims.keys()  # Joining stores the earlier claims as exclusive, which is no request.
         for call_id in pending_claims:
             self._pending_claims.pop(call_id, None)
 
     def _create_own_claims(self) -> dict[str, Claim]:
         members = [each for each in {*self._departed_members, *self._list_checked_members()} if not self.is_owned(each)]
-        claims = {member: claim for member in members if (claim := member.lag.create_claim())}
+        claims = {}
+        for member in members:
+            is_requested = member.member_id in self._requested_ids
+            if claim := member.lag.create_claim(None if is_requested else self._rows.get_own_claim(member.member_id)):
+                claims[member] = claim
         self._departed_members = set(claims)
         return dict.fromkeys(self._owned_members, _OWNER_CLAIM) | {key.member_id: each for key, each in claims.items()}
 
@@ -133,19 +145,27 @@ class Claims:
                 for member_id in sorted(claims.keys() | self._rows.claims.keys())
                 if claims.get(member_id) != self._rows.get_own_claim(member_id)
             }
-            needs_mirror = any(claim is None or claim.is_exclusive for claim in changes.values())
-            if changes or get_monotonic_s() >= self._renewal_due_s:
-                self._renewal_due_s = get_monotonic_s() + RENEWAL_INTERVAL_S
-                await self._rows.write_claims(
-                    {key: each for key, each in claims.items() if each.running_count} | changes
-                )
-            if needs_mirror:  # For `has_claim`.
-                await self._rows.include_own_writes()
+            if get_monotonic_s() >= self._request_due_s and (member_ids := self._list_outdated_ids()):
+                self._request_due_s = get_monotonic_s() + RENEWAL_INTERVAL_S
+                changes |= dict.fromkeys(member_ids, _OWNER_CLAIM)
+            requested_ids, self._requested_ids = self._requested_ids, set()
+            changes |= {each: claims[each] for each in sorted(requested_ids & claims.keys())}
+            try:
+                await self._rows.write_claims(changes)
+            except UnavailableError:
+                self._requested_ids |= requested_ids
+                raise
+            await self._rows.include_own_writes()  # For `has_claim`.
+
+    def _list_outdated_ids(self) -> list[str]:
+        return sorted({each for each, _ in self._other_claims if self._owned_members[each].lag.needs_renewal()})
 
     async def _remove_void_claims(self) -> None:
         now_s, member_ids = get_monotonic_s(), collections.defaultdict[str, list[str]](list)  # By writer ID.
-        for (member_id, writer_id), suspected_at_s in self._suspected_at_s.items():
-            if now_s >= suspected_at_s:
+        if is_idle_poll_due := now_s >= self._idle_poll_due_s:
+            self._idle_poll_due_s = now_s + IDLE_POLL_INTERVAL_S
+        for (member_id, writer_id), claim in self._other_claims.items():
+            if claim.is_exclusive or is_idle_poll_due:
                 member_ids[writer_id].append(member_id)
         if not member_ids:
             return
@@ -178,17 +198,18 @@ class Claims:
         if member and writer_id == self._writer.writer_id:
             self._apply_own_claims([member])
         elif member:
-            self._apply_other_claim(member, writer_id, claim)
-        elif writer_id != self._writer.writer_id and claim == _OWNER_CLAIM:
-            self._renewal_due_s = 0.0  # The member's new scheduler waits for the count of its running jobs.
+            self._apply_other_claim(member, writer_id, claim, is_recent=True)
+        elif writer_id != self._writer.writer_id and claim == _OWNER_CLAIM and not self.has_claim(member_id):
+            self._requested_ids.add(member_id)  # That writer has joined, or asks for a renewal.
 
-    def _apply_other_claim(self, member: MemberState, writer_id: str, claim: Claim | None) -> None:
-        member.lag.apply_claim(writer_id, claim)
+    def _apply_other_claim(
+        self, member: MemberState, writer_id: str, claim: Claim | None, is_recent: bool = False
+    ) -> None:
+        member.lag.apply_claim(writer_id, claim, is_recent)
         if claim is None:
-            self._suspected_at_s.pop((member.member_id, writer_id), None)
+            self._other_claims.pop((member.member_id, writer_id), None)
         else:
-            suspected_at_s = -math.inf if claim.is_exclusive else get_monotonic_s() + MAX_RENEWAL_AGE_S
-            self._suspected_at_s[member.member_id, writer_id] = suspected_at_s
+            self._other_claims[member.member_id, writer_id] = claim
 
     def _apply_own_claims(self, members: Iterable[MemberState]) -> None:
         for member in members:

@@ -143,7 +143,7 @@ class _LostStream:
                 self.unsaved_routes[receipt.ticket_id] = [each for each in route if each.ticket_id == receipt.ticket_id]
         for ticket_id in self._attempts.keys() & {receipt.ticket_id for receipt in receipts}:
             await self._auditor.lost_edges.save_first_edge(self._attempts[ticket_id])
-        await self._auditor.claim_members([receipt.member_id for receipt in receipts], self.claims)
+        await self._auditor.claim_members(receipts, self.claims)
 
     async def _read_edge(self, attempt_index: int, edge_index: int, offset_bytes: int = 0) -> bytes | None:
         if edge_index:
