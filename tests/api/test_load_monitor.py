@@ -31,7 +31,7 @@ def test_run_whose_memory_levels_off_is_sustained():
         ({"duration_s": 599}, "duration_s=599"),
         ({"on_time_share": 0.98}, "on_time_share=0.98"),
         ({"samples": [Sample(STARTED_AT_S, 31.0, {}), *create_samples()]}, "oldest_check_s=31.0"),
-        ({"samples": [Sample(STARTED_AT_S, None, {}), *create_samples()]}, "1 of 301 queries"),
+        ({"samples": [Sample(STARTED_AT_S, None, {}), *create_samples()]}, "1 of 301 samples"),
         ({"samples": create_samples(growth_mib_per_s=0.1)}, "role=gateway grew"),
         ({"samples": create_samples()[:100]}, "not measured"),
         ({"samples": []}, "not measured"),
