@@ -103,7 +103,10 @@ class Exchange:
         engine.chains.prefixes.find_prefix.return_value = None
         engine.chains.plan_route.return_value = None
         engine.chains.growth = Growth(node, engine.directory, engine.auditor.judges.status)
-        engine.chains.growth.plan_first_step = lambda _model, request, _is_buffered: request.max_tokens
+        plan_first_step = engine.chains.growth.plan_first_step  # It may refuse the request.
+        engine.chains.growth.plan_first_step = lambda model, request, is_buffered: max(
+            plan_first_step(model, request, is_buffered), request.max_tokens
+        )
         engine.chains.start_attempt = self._start_attempt
         engine.chains.admission.get_reservation = engine.admission.get_reservation
         engine.chains.admission.running_count = 0

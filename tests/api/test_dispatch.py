@@ -226,9 +226,9 @@ async def test_request_that_exceeds_the_local_members_is_served_elsewhere(
 ):
     gateway.engine.has_chain = True
     await register_partition(registry, packed_model.manifest, gateway.node.node_id)
-    gateway.engine.require_member_capacity = mock.Mock(side_effect=OversizedRequestError("too large"))
+    gateway.engine.generate = mock.Mock(side_effect=OversizedRequestError("too large"))
     assert (await client.post_json(PATH, BODY))["choices"][0]["token_ids"] == [500, 500]
-    remote.engine.require_member_capacity = gateway.engine.require_member_capacity
+    remote.engine.generate = gateway.engine.generate
     with pytest.raises(ApiError, match="HTTP 400, context_length_exceeded"):
         await client.post_json(PATH, BODY)
 

@@ -1,5 +1,7 @@
 """Sizes and costs of the tensors on a chain's edges. Edge `i` is the input of block `i`."""
 
+import functools
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardex.manifest.schema import Manifest
@@ -14,6 +16,7 @@ BlockKey = tuple[str, int]  # Manifest ID and block index.
 MAX_PREFILL_STEP_TOKEN_COUNT = 128
 _MAX_STEP_SIZE_BYTES = 1 << 20
 _JOB_OVERHEAD_BYTES = 8192
+_CACHED_SIZE_COUNT = 4
 ROWS_PER_MEMORY_READ = 8  # Reading weights or keys takes about as long as multiplying this many rows by them.
 
 
@@ -48,6 +51,8 @@ class ChainLayout:
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
         # The multiplications of one query with one earlier position.
         self.attention_counts = [2 * count * architecture.head_count * architecture.head_size for count in layer_counts]
+        # A request's limits and its admission need the same sizes, one after the other.
+        self.list_job_sizes = functools.lru_cache(maxsize=_CACHED_SIZE_COUNT)(self._list_job_sizes)
 
     def compute_step_cost(self, block_index: int, position: int, token_count: int) -> int:
         """Return the work of `token_count` positions from `position`, in multiplications, without reading weights."""
@@ -77,7 +82,7 @@ class ChainLayout:
             self.get_edge_size_bytes(block_index, *counts) + self.get_edge_size_bytes(block_index + 1, *counts),
         )
 
-    def list_job_sizes(self, token_count: int, prompt_token_count: int) -> list[JobSize]:
+    def _list_job_sizes(self, token_count: int, prompt_token_count: int) -> Sequence[JobSize]:
         return [self.compute_job_size(index, token_count, prompt_token_count) for index in range(self.block_count)]
 
     def count_spare_rows(self, block_index: int, token_count: int, prompt_token_count: int, limit: JobSize) -> int:

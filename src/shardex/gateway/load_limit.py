@@ -7,8 +7,7 @@ Its fall starts at the admitted level times BURST_PRESSURE over the pressure, so
 A delay that no rise in requests explains is a **stall**, which refusals would not shorten, until it has lasted.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Hashable
+from collections import defaultdict
 
 MIN_LEVEL = 0.3
 BURST_LEVEL = 2.6  # Beyond it, the limit is at most twice the recent peak, which bounds the queue of a sudden overload.
@@ -26,8 +25,9 @@ _UNITS_PER_CORE = 1_000_000  # Loads are summed as integers, so that each sum re
 class LoadLimit:
     def __init__(self) -> None:
         self.max_level = BURST_LEVEL
-        self._loads = Counter[Hashable]()  # By manifest ID, by account ID and by both; never zero.
-        self._account_ids = defaultdict[str, set[str]](set)  # With load, by manifest ID.
+        self._model_loads: dict[str, int] = {}  # By manifest ID. No value is zero, here or in the next two.
+        self._account_loads: dict[str, int] = {}
+        self._model_account_loads = defaultdict[str, dict[str, int]](dict)  # By manifest ID, then by account ID.
         self._total_load = 0
         self._admitted_level = 0.0  # The highest since the last update.
         self._peak_level = 0.0
@@ -39,7 +39,7 @@ class LoadLimit:
     def has_room(self, manifest_id: str, account_id: str) -> bool:
         """The request's own size does not count, so that small requests cannot starve a large one."""
         self._request_count += 1
-        own_load = self._loads[manifest_id, None] + self._loads[None, account_id]
+        own_load = self._model_loads.get(manifest_id, 0) + self._account_loads.get(account_id, 0)
         level = (1 + self._total_load + OWN_LOAD_WEIGHT * own_load) / _UNITS_PER_CORE
         if level > min(self.max_level, max(MIN_LEVEL, self.max_level / self._excess_pressure**2)):
             return False
@@ -48,21 +48,22 @@ class LoadLimit:
 
     def is_above_share(self, manifest_id: str, account_id: str) -> bool:
         """Return whether the account has more than an equal share of the model's load."""
-        account_count = len(self._account_ids[manifest_id])
-        return self._loads[manifest_id, account_id] * account_count > self._loads[manifest_id, None]
+        loads = self._model_account_loads[manifest_id]
+        return loads.get(account_id, 0) * len(loads) > self._model_loads.get(manifest_id, 0)
 
     def change_load(self, manifest_id: str, account_id: str, previous_load: float, load: float) -> None:
         """Replace one request's `previous_load`."""
         change = round(load * _UNITS_PER_CORE) - round(previous_load * _UNITS_PER_CORE)
+        if not change:
+            return
         self._total_load += change
-        for key in (manifest_id, None), (None, account_id), (manifest_id, account_id):
-            self._loads[key] += change
-            if not self._loads[key]:
-                del self._loads[key]
-        if (manifest_id, account_id) in self._loads:
-            self._account_ids[manifest_id].add(account_id)
-        else:
-            self._account_ids[manifest_id].discard(account_id)
+        for loads, key in (
+            (self._model_loads, manifest_id),
+            (self._account_loads, account_id),
+            (self._model_account_loads[manifest_id], account_id),
+        ):
+            if total := loads.pop(key, 0) + change:
+                loads[key] = total
 
     def update_limit(self, pressure: float, elapsed_s: float, is_refusing: bool = False) -> None:
         if self._detect_stall(pressure, elapsed_s) and not is_refusing:

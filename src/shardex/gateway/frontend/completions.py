@@ -347,7 +347,7 @@ class CompletionRoutes:
         link = prepared.held.links.get(index, response.link) if prepared.held else response.link
         if link is not response.link:
             sink.stop_pausing()  # As for any continuation.
-        prompts = [] if index else prepared.prompts
+        prompts = [] if index else prepared.prompts[1:]
         sizes = [(len(ids), max_tokens if choice.is_fully_verified else 1) for ids, max_tokens in prompts]
         was_attaching = choice.is_attaching
 

@@ -58,7 +58,7 @@ class OpenStream(StreamMessage):
     may_withhold_tokens: bool  # Those of a tool call.
     stop_token_ids: list[int]
     selector: SelectorOptions | None
-    sizes: list[tuple[int, int]]  # Prompt lengths and `max_tokens` that must fit. The first choice names those of all.
+    sizes: list[tuple[int, int]]  # In the first choice: the other prompts' lengths and `max_tokens`, which must fit.
     continuation: Continuation | None = None
     age_s: float = 0.0  # Since the request arrived at the front end.
     hold: HoldKey | None = None  # Set if the client may resume.

@@ -210,7 +210,9 @@ class Planner:
         self._update_load(job)
 
     def start_attempt(self, job: Reservation, members: Sequence[MemberState], now_s: float) -> RouteLoad:
-        (route := self._get_route(job, members, now_s)).add_job(job)
+        """A job that is still on its admission's route stays there."""
+        if (route := self._get_route(job, members, now_s)) is not job.route:
+            route.add_job(job)
         job.started_at_s = now_s
         for member in members:
             member.load.manifest_ids.add(job.manifest_id)
@@ -218,7 +220,8 @@ class Planner:
 
     def end_attempt(self, job: Reservation) -> None:
         job.leave_route()
-        self._end_prompt(job)
+        if job.prompt or job in self._recomputing:
+            self._end_prompt(job)
 
     def record_token(self, job: Reservation, latency_s: float | None, now_s: float) -> None:
         """`latency_s` is from sending the step, or None if it says nothing about the members."""

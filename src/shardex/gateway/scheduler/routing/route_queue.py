@@ -17,6 +17,10 @@ class RouteQueue(Generic[AttemptT]):
     def __init__(self) -> None:
         self._waiters: collections.deque[_Waiter[AttemptT]] = collections.deque()
 
+    @property
+    def has_waiters(self) -> bool:
+        return bool(self._waiters)
+
     async def start_in_order(
         self, start_attempt: Callable[[], AttemptT | None], can_be_overtaken: Callable[[], bool] = lambda: False
     ) -> AttemptT:

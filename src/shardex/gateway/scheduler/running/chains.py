@@ -137,18 +137,24 @@ class Chains:
         if generated_ids:
             prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
             job.resize(model.layout.list_job_sizes(request.reserved_position_count, prompt_token_count))
-        can_be_overtaken = False
+        queue, can_be_overtaken = self._route_queues[manifest_id, is_failover], False
+        # Admission has just selected this route, so selecting one again would find the same.
+        is_planned = job.route is not None and not (generated_ids or queue.has_waiters)
 
         def start_if_routed() -> Attempt | None:
-            nonlocal can_be_overtaken
+            nonlocal can_be_overtaken, is_planned
             self._node.trust.require(model.manifest)
             can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
             prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
-            planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
+            planned_prefix = prefix
             try:
-                members = self._router.select_members(
-                    self._describe_job(job), prefix.members if prefix else previous_members, failure_count > 0
-                )
+                if is_planned and all(member.lag.has_room() for member in previous_members):
+                    members = list(previous_members)
+                else:
+                    planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
+                    members = self._router.select_members(
+                        self._describe_job(job), prefix.members if prefix else previous_members, failure_count > 0
+                    )
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):
                     self.auditor.expedite_checks(manifest_id)
@@ -174,6 +180,8 @@ class Chains:
                         raise NoRouteError(str(error)) from None  # Its front end continues the stream.
                     raise
                 return None
+            finally:
+                is_planned = False
             is_relayed = request.is_fully_verified or self._node.config.relay_all_edges
             remaining_count = request.max_tokens - len(generated_ids)
             is_timed = job.costs.is_compute_bound and request.max_tokens > 1
@@ -188,14 +196,14 @@ class Chains:
             if source and is_resumed:
                 digests = tuple(source.get_committed().edge_digests)
                 prefix = Prefix(source.ticket.ticket_id, source.committed_count, members, digests)
+            if prefix is not planned_prefix:
+                planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
             attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
             if source and is_resumed:
                 self.resumption.start_resumed(source, attempt)
             return attempt
 
-        return await self._route_queues[manifest_id, is_failover].start_in_order(
-            start_if_routed, lambda: can_be_overtaken
-        )
+        return await queue.start_in_order(start_if_routed, lambda: can_be_overtaken)
 
     def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
         ticket = attempt.ticket
@@ -254,14 +262,14 @@ class Chains:
         select_token: SelectToken | None,
     ) -> Attempt:
         ticket_id = self.auditor.open_attempt(route.members)
-        self.inner_edge_counts.update(route.relayed_edges[1:-1])
+        for is_relayed in route.relayed_edges[1:-1]:
+            self.inner_edge_counts[is_relayed] += 1
         token_ids = request.prompt_token_ids + generated_ids
         for member in route.members:
             member.start_job()
         manifest_id, planner, now_s = model.manifest.manifest_id, self.admission.planner, get_monotonic_s()
         member_job_count = max([member.lag.running_count for member in route.members])
         job = self.admission.get_reservation(request)
-        planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
         planner.start_attempt(job, route.members, now_s)
         batch_interval_s = MAX_PACING_SHARE * job.costs.token_interval_s if planner.is_paced(job.costs) else 0.0
         max_rejected_count = 0
