@@ -21,6 +21,9 @@ async def send_large_response(request: web.Request, response: web.StreamResponse
 
 async def write_last_bytes(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
     """End `response` with `data`. Reset the connection if the client stops reading."""
+    if len(data) <= PART_SIZE_BYTES and request.transport and not request.transport.get_write_buffer_size():
+        await response.write_eof(data)  # It stays below the transport's high-water mark, so it does not wait.
+        return
     try:
         for start in range(0, len(data) or 1, PART_SIZE_BYTES):
             write = response.write if start + PART_SIZE_BYTES < len(data) else response.write_eof

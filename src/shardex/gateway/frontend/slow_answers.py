@@ -21,7 +21,13 @@ KEEPALIVE_INTERVAL_S = 30.0
 async def send_when_answered(request: web.Request, answer: Awaitable[web.StreamResponse]) -> web.StreamResponse:
     """`answer` must return a response that has not been sent."""
     stream = web.StreamResponse(headers={"Content-Type": "application/json"})
-    keepalive = asyncio.create_task(_send_keepalives(request, stream))
+    keepalive: asyncio.TimerHandle | asyncio.Task[None]
+
+    def start_keepalives() -> None:
+        nonlocal keepalive
+        keepalive = asyncio.create_task(_send_keepalives(request, stream))
+
+    keepalive = asyncio.get_running_loop().call_later(STATUS_DELAY_S, start_keepalives)
     try:
         response = await answer
     except Exception as error:
@@ -43,7 +49,6 @@ async def send_when_answered(request: web.Request, answer: Awaitable[web.StreamR
 
 
 async def _send_keepalives(request: web.Request, stream: web.StreamResponse) -> None:
-    await asyncio.sleep(STATUS_DELAY_S)
     with contextlib.suppress(ConnectionError):
         await stream.prepare(request)
         while True:

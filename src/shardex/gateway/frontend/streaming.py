@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-import functools
 import math
 import os
 import select
@@ -25,26 +24,6 @@ KEEPALIVE_INTERVAL_S = 10.0
 PAUSE_POLL_INTERVAL_S = 0.02
 HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
-
-
-class _KeepaliveTimer:
-    def __init__(self, callback: Callable[[], float]) -> None:
-        self._callback = callback
-        self._schedule_callback(KEEPALIVE_INTERVAL_S)
-
-    def cancel(self) -> None:
-        self._handle.cancel()
-
-    def restart(self, delay_s: float) -> None:
-        if not self._handle.cancelled():
-            self._handle.cancel()
-            self._schedule_callback(delay_s)
-
-    def _schedule_callback(self, delay_s: float) -> None:
-        self._handle: asyncio.TimerHandle = asyncio.get_running_loop().call_later(delay_s, self._run_callback)
-
-    def _run_callback(self) -> None:
-        self._schedule_callback(self._callback())
 
 
 class EventStream:
@@ -74,6 +53,7 @@ class EventStream:
         self._written_at_s = -math.inf  # Of the latest direct write, on the event loop's clock.
         self._loop = asyncio.get_running_loop()
         self._wakeup = asyncio.Event()
+        self._keepalive_timer: asyncio.TimerHandle | None = None
         self._error: Exception | None = None
 
     @property
@@ -92,9 +72,14 @@ class EventStream:
         The status line is sent with the first token, or `HEADER_DELAY_S` after `admitted`. An earlier failure is an
         HTTP error.
         """
-        response, timer = self._response, _KeepaliveTimer(functools.partial(self._send_keepalive, admitted))
-        admitted.add_done_callback(lambda _: None if response.prepared else timer.restart(HEADER_DELAY_S))
-        task = asyncio.create_task(generation)
+        response, task = self._response, asyncio.create_task(generation)
+
+        def schedule_headers(_: object) -> None:
+            """The headers hold the request ID, which comes with the admission."""
+            if not (task.done() or task.cancelling() or self.has_begun):
+                self._schedule_keepalive(HEADER_DELAY_S)
+
+        admitted.add_done_callback(schedule_headers)
         task.add_done_callback(lambda _: self._wakeup.set())
         try:
             await self._wakeup.wait()
@@ -102,11 +87,11 @@ class EventStream:
                 await task
                 if self._error:
                     raise self._error
-            timer.restart(KEEPALIVE_INTERVAL_S)
+            self._schedule_keepalive(KEEPALIVE_INTERVAL_S)
             await response.prepare(self._request)
             while not (task.done() or self._error):
                 await self._send_next_event()
-            timer.cancel()
+            self._cancel_keepalive()
             last_events = self._get_last_events(task)
             task.cancel()
             await write_last_bytes(self._request, response, b"".join(event for event, _ in self._queue) + last_events)
@@ -114,8 +99,9 @@ class EventStream:
             pass  # The client has disconnected.
         finally:
             self._is_direct = False
-            timer.cancel()
-            admitted.cancel()  # Its callback refers back to it.
+            self._cancel_keepalive()
+            admitted.remove_done_callback(schedule_headers)
+            admitted.cancel()
             task.cancel()
         return response
 
@@ -193,13 +179,19 @@ class EventStream:
             except OSError as error:
                 self.abort(UnavailableError(f"cannot wait for the client: {error}"))
 
-    def _send_keepalive(self, admitted: asyncio.Future[None]) -> float:
-        """Return the delay until the next call."""
-        if (delay_s := self._written_at_s + KEEPALIVE_INTERVAL_S - self._loop.time()) > 0:
-            return delay_s
-        if admitted.done() and not self._queue:  # The headers hold the request ID, which comes with the admission.
+    def _schedule_keepalive(self, delay_s: float) -> None:
+        self._cancel_keepalive()
+        self._keepalive_timer = self._loop.call_later(delay_s, self._send_keepalive)
+
+    def _cancel_keepalive(self) -> None:
+        if self._keepalive_timer:
+            self._keepalive_timer.cancel()
+
+    def _send_keepalive(self) -> None:
+        delay_s = self._written_at_s + KEEPALIVE_INTERVAL_S - self._loop.time()
+        if delay_s <= 0 and not self._queue:
             self.send_event(_KEEPALIVE_COMMENT)
-        return KEEPALIVE_INTERVAL_S
+        self._schedule_keepalive(delay_s if delay_s > 0 else KEEPALIVE_INTERVAL_S)
 
     def _get_last_events(self, task: asyncio.Task[bytes]) -> bytes:
         try:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from collections.abc import Awaitable
 
 from shardex.accounting.closes import Closes
 from shardex.accounting.history import History
@@ -56,7 +57,7 @@ class Engine:
         self._selections = SlotPool(
             MAX_SELECTING_REQUEST_COUNT, "requests with penalties, biases, a schema or logprobs"
         )
-        self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
+        self._waiters: dict[Generation, asyncio.Future[RequestRecord]] = {}
         self.unrecorded_count = 0  # Requests whose last record is not durable yet.
         self.is_starting = False
         self._stop_error: UnavailableError | None = None
@@ -105,10 +106,10 @@ class Engine:
     def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, token_count: int) -> None:
         self.chains.growth.require_capacity(self._get_model(manifest), prompt_token_count, token_count)
 
-    async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
-        """Run a `Generation`, and return once its record is durable.
+    def generate(self, request: GenerationRequest, sink: OutputSink) -> Awaitable[RequestRecord]:
+        """Start a `Generation`, or raise. The result is available once its record is durable.
 
-        A cancellation stops it at once, and the tokens already sent are paid in the background.
+        Cancelling the result stops the generation at once, and the tokens already sent are paid in the background.
         """
         if self._stop_error:
             raise self._stop_error
@@ -118,22 +119,18 @@ class Engine:
         model = self._get_model(request.manifest)
         request.reserved_tokens = self.chains.growth.plan_first_step(model, request, sink.is_buffered)
         generation = Generation(request, model, self.chains, sink)
-        waiter: asyncio.Future[RequestRecord | ShardexError] = asyncio.get_running_loop().create_future()
-        self._waiters[generation] = waiter
+        self._waiters[generation] = waiter = asyncio.get_running_loop().create_future()
+        waiter.add_done_callback(functools.partial(self._remove_waiter, generation))
         start_task(self._run_generation(generation)).add_done_callback(functools.partial(_report_result, waiter, sink))
-        try:
-            result = await waiter
-        except asyncio.CancelledError:
-            generation.abort(UnavailableError(_CANCELLATION_MESSAGE))
-            raise
-        finally:
-            del self._waiters[generation]
-        if isinstance(result, ShardexError):
-            raise result
-        return result
+        return waiter
 
     async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
         return await self.closer.close_stream(self._get_model(checkpoint.manifest), checkpoint)
+
+    def _remove_waiter(self, generation: Generation, waiter: asyncio.Future[RequestRecord]) -> None:
+        del self._waiters[generation]
+        if waiter.cancelled():
+            generation.abort(UnavailableError(_CANCELLATION_MESSAGE))
 
     def _admit_request(self, request: GenerationRequest) -> None:
         model = self._get_model(request.manifest)
@@ -192,7 +189,7 @@ class Engine:
         for generation, waiter in self._waiters.items():
             generation.abort(error)
             if not waiter.done():
-                waiter.set_result(error)
+                waiter.set_exception(error)
 
     def _get_model(self, manifest: VerifiedManifest) -> Model:
         if manifest.manifest_id not in self._models:
@@ -219,7 +216,7 @@ class Engine:
 
 
 def _report_result(
-    waiter: asyncio.Future[RequestRecord | ShardexError],
+    waiter: asyncio.Future[RequestRecord],
     sink: OutputSink,
     task: asyncio.Task[RequestRecord | ShardexError],
 ) -> None:
@@ -230,5 +227,7 @@ def _report_result(
             sink.report_failure(record)
     elif error := task.exception():
         waiter.set_exception(error)
+    elif isinstance(result := task.result(), ShardexError):
+        waiter.set_exception(result)
     else:
-        waiter.set_result(task.result())
+        waiter.set_result(result)

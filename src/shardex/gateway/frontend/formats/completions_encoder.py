@@ -22,7 +22,7 @@ class CompletionsEncoder(ResponseEncoder):
         self._is_chat = isinstance(parameters, ChatParameters)
         self.needs_opening &= self._is_chat
         self._has_tools = bool(parameters.get_callable_tool_names())
-        self._call_counts = collections.Counter[int]()  # By choice index.
+        self._call_counts: dict[int, int] = collections.defaultdict(int)  # By choice index.
         self._ended_choices: dict[int, dict[str, Any]] = {}
         chat_object = "chat.completion.chunk" if parameters.stream else "chat.completion"
         self._header: dict[str, Any] = {

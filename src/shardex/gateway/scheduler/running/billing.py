@@ -1,7 +1,6 @@
 """Draws a request's committed jobs, records them in the ledger, and hands them to the auditor."""
 
 import asyncio
-import collections
 import dataclasses
 import functools
 import time
@@ -35,7 +34,7 @@ class _Entry:
     drawn_at_s: float = 0.0  # Unix time.
     recorded_jobs: list[JobRecord] = dataclasses.field(default_factory=list)
     recorded_attempt: CommittedAttempt | None = None
-    subsidies: collections.Counter[int] = dataclasses.field(default_factory=collections.Counter)  # By block index.
+    subsidies: dict[int, int] = dataclasses.field(default_factory=dict)  # By block index.
     has_started_checks: bool = False
     screen_fee: int = 0
     payment: ExpectedPayment | None = None  # If its checks start before any output is delivered.
@@ -50,7 +49,7 @@ class _Entry:
                 prior_credit=previous.credit if previous else None,
                 is_running=self.is_running,
                 was_running=previous.is_running if previous else False,
-                prior_subsidy=self.subsidies[index],
+                prior_subsidy=self.subsidies.get(index, 0),
             )
             for index, disposition in enumerate(self.dispositions)
         ]
@@ -129,7 +128,7 @@ class Billing:
                 entry.recorded_jobs, entry.recorded_attempt = job_list, attempt
                 for index, (job, payer_id) in enumerate(zip(job_list, payer_ids, strict=False)):
                     if payer_id == TREASURY_ACCOUNT_ID:
-                        entry.subsidies[index] += job.added_credit
+                        entry.subsidies[index] = entry.subsidies.get(index, 0) + job.added_credit
                 if not (is_running or entry.has_started_checks):
                     entry.has_started_checks = True
                     if is_sent is None:

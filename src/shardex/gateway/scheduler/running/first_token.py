@@ -10,7 +10,7 @@ from shardex.node.metrics import NodeMetrics
 SLOW_FIRST_TOKEN_S = 1.0
 
 
-class Phase(enum.Enum):
+class Phase(enum.StrEnum):
     DISPATCH = "dispatch"  # From the request's arrival at its front end, through other schedulers' refusals.
     CREDIT = "credit"
     ADMISSION = "admission"
@@ -23,7 +23,7 @@ class FirstTokenTimer:
     """One request's time in each phase."""
 
     def __init__(self, arrived_at_s: float) -> None:
-        self.durations_s = collections.defaultdict[Phase, float](float)
+        self.durations_s: dict[Phase, float] = collections.defaultdict(float)
         self._phase_started_at_s = arrived_at_s
 
     def end_phase(self, phase: Phase) -> None:

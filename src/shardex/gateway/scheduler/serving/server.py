@@ -223,49 +223,46 @@ class StreamServer(SchedulerStatus):
         )
         self._refusals.add_request(manifest.manifest_id)
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.
-        task = asyncio.create_task(self._generate(request, opening.sizes, sink, was_moving))
-        task.add_done_callback(functools.partial(self._report_result, on_result, sink, request, was_moving))
-        sink.cancel_generation = task.cancel
-
-    async def _generate(
-        self, request: GenerationRequest, sizes: list[tuple[int, int]], sink: MessageSink, was_moving: bool
-    ) -> RequestRecord | ShardexError:
-        key = request.manifest.manifest_id, request.account_id
+        key = manifest.manifest_id, opening.account_id
 
         def release_share(is_refused: bool = False) -> None:
             if sink.on_end:
                 sink.on_end = None
                 self._fair_share.release(*key, is_refused)
 
+        def report_result(future: asyncio.Future[RequestRecord]) -> None:
+            error = None if future.cancelled() else future.exception()
+            is_overloaded = isinstance(error, OverloadedError) and not isinstance(error, NoSlotError)
+            release_share(is_overloaded and not was_moving and self._is_within_share(*key))  # No account causes a move.
+            self._report_result(sink, request, was_moving, future)
+            on_result()
+
+        future: asyncio.Future[RequestRecord]
         try:
-            for size in sizes:
-                self._engine.require_member_capacity(request.manifest, *size)
+            for size in opening.sizes:
+                self._engine.require_member_capacity(manifest, *size)
             self._require_capacity(*key)
             self._fair_share.acquire(*key)
             sink.on_end = release_share
-            return await self._engine.generate(request, sink)
-        except ShardexError as error:
-            is_overloaded = isinstance(error, OverloadedError) and not isinstance(error, NoSlotError)
-            release_share(is_overloaded and not was_moving and self._is_within_share(*key))  # No account causes a move.
-            return error.with_traceback(None)
-        finally:
-            release_share()
+            future = asyncio.ensure_future(self._engine.generate(request, sink))
+        except Exception as error:  # The caller also handles the messages of other streams.
+            future = asyncio.get_running_loop().create_future()
+            future.set_exception(error)
+        future.add_done_callback(report_result)
+        sink.cancel_generation = future.cancel
 
     def _report_result(
-        self,
-        on_result: Callable[[], None],
-        sink: MessageSink,
-        request: GenerationRequest,
-        was_moving: bool,
-        task: asyncio.Task[RequestRecord | ShardexError],
+        self, sink: MessageSink, request: GenerationRequest, was_moving: bool, future: asyncio.Future[RequestRecord]
     ) -> None:
         result: RequestRecord | ShardexError
-        if task.cancelled():
+        if future.cancelled():
             result, kind = UnavailableError("the stream was cancelled"), FailureKind.ORDINARY
-        elif error := task.exception():
+        elif (error := future.exception()) is None:
+            result, kind = future.result(), FailureKind.ORDINARY
+        elif not isinstance(error, ShardexError):
             logger.error("request_id=%s failed", request.request_id, exc_info=error)
             result, kind = ShardexError("internal error"), FailureKind.INTERNAL
-        elif isinstance(result := task.result(), OversizedRequestError):
+        elif isinstance(result := error.with_traceback(None), OversizedRequestError):
             kind = FailureKind.OVERSIZED
         elif isinstance(result, UnavailableError) and (was_moving or self._engine.is_changing_owner(request.manifest)):
             kind = FailureKind.TEMPORARY
@@ -275,10 +272,9 @@ class StreamServer(SchedulerStatus):
                 self._engine.demand.add_refusal(request.manifest.manifest_id)
                 if self._holds.evict_hold(request.manifest.manifest_id):
                     kind = FailureKind.TEMPORARY
-        if isinstance(result, UnavailableError) and not (task.cancelled() or sink.sent_count):
+        if isinstance(result, UnavailableError) and not (future.cancelled() or sink.sent_count):
             self._refusals.add_refusal(request.manifest.manifest_id)
         sink.report_result(result, kind)
-        on_result()
 
     def _is_within_share(self, manifest_id: str, account_id: str) -> bool:
         """An account that its own few long prompts have overloaded gains nothing if others are held to their shares."""
