@@ -90,8 +90,9 @@ class RouteEvidence:
             for index in sorted(indices, key=lambda index: abs(index - checked_index)):
                 fetches.append(start_task(fetch_copy(index)))
                 finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
-                if any(fetch.result() for fetch in finished):
-                    break
+                for task in finished:
+                    if edge := task.result():
+                        return edge
             for fetch in asyncio.as_completed(fetches):
                 if edge := await fetch:
                     return edge

@@ -66,6 +66,8 @@ class EdgeCopies:
             self._spool.discard_tail(self._ticket.ticket_id, edge_index, size_bytes)
 
     async def read_edge(self, token_count: int, edge_index: int, offset_bytes: int = 0) -> Edge | None:
+        if edge_index not in self._buffers and edge_index not in self._witnessed_indices:
+            return None
         size_bytes = self._get_size_bytes(edge_index, token_count) - offset_bytes
         read_part = functools.partial(self._read_part, edge_index, offset_bytes)
         with contextlib.suppress(NotFoundError):
