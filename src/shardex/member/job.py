@@ -66,6 +66,7 @@ class Job:
         self.row_size_bytes = loaded.layout.row_sizes_bytes[loaded.block_index]  # Of the input.
         self.prompt_token_count, self.max_token_count = ticket.prompt_token_count, ticket.max_token_count
         self.reserved_count = ticket.reserved_token_count  # No later position is accepted.
+        self.reserved_bytes = 0  # Of memory, for those positions.
         self.branch = 0
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.

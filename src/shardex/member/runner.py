@@ -285,11 +285,12 @@ class JobRunner:
         """Reserve all that the job can need until the gateway extends it."""
         size_bytes, spool_size_bytes = job.compute_size(job.reserved_count)
         self._make_room(size_bytes, spool_size_bytes, job.ticket.prefix_ticket_id)
-        if isinstance(job, SpeculativeJob) and not self._spool.has_room(spool_size_bytes):
-            spool_size_bytes -= job.stop_drafts()
-        self._reclaim_draft_space(spool_size_bytes)
+        if not self._spool.has_room(spool_size_bytes):
+            spool_size_bytes -= job.stop_drafts() if isinstance(job, SpeculativeJob) else 0
+            self._reclaim_draft_space(spool_size_bytes)
         self._spool.reserve(job.ticket.ticket_id, spool_size_bytes)
         self.reserved_bytes += size_bytes
+        job.reserved_bytes = size_bytes
 
     async def _extend_job(self, gateway: Connection, request: ExtendJob) -> None:
         job, token_count = self.jobs.get(request.ticket_id), request.token_count
@@ -310,6 +311,7 @@ class JobRunner:
             job.fail(FailureCause.FULL, str(error))
             raise
         self.reserved_bytes += size_bytes
+        job.reserved_bytes += size_bytes
         job.reserved_count = token_count
 
     def _make_room(self, size_bytes: int, spool_size_bytes: int, kept_ticket_id: bytes = b"") -> None:
@@ -327,7 +329,7 @@ class JobRunner:
         ticket_id = job.ticket.ticket_id
         del self.jobs[ticket_id]
         self._batcher.remove_job(job)
-        self.reserved_bytes -= job.compute_size(job.reserved_count).memory_bytes
+        self.reserved_bytes -= job.reserved_bytes
         self._spool.end_ticket(ticket_id)
         if job.ticket.is_retained and job.computed_count >= job.ticket.prompt_token_count:
             self.prefixes.retain_job(job, cache)
