@@ -35,6 +35,9 @@ SHAPES = {
     "stop": (1155, 211, 128, {"stop": ["\n\nUser:", "</answer>"]}),
     "penalty": (1155, 211, 128, {"repetition_penalty": 1.1}),
     "chat": (1155, 211, 128, {"messages": True}),
+    "unstreamed": (1155, 211, 128, {"stream": False}),
+    "24+4-chat": (24, 4, 3000, {"messages": True}),
+    "24+4-unstreamed": (24, 4, 3000, {"stream": False}),
 }
 
 
@@ -59,11 +62,13 @@ async def send_requests(client, bodies):
     refusal_count = 0
     while bodies:
         body = bodies.pop()
+        path = "/v1/chat/completions" if "messages" in body else "/v1/completions"
         try:
-            async for _ in client.stream_events(
-                "/v1/chat/completions" if "messages" in body else "/v1/completions", body
-            ):
-                pass
+            if body["stream"]:
+                async for _ in client.stream_events(path, body):
+                    pass
+            else:
+                await client.post_json(path, body)
         except ApiError as error:
             if error.status != 429:
                 raise
