@@ -44,7 +44,7 @@ async def inject_fault(simulation, fault, rate_per_s):
 @run_in_virtual_time
 async def measure_delays(model, fault, seed, arguments):
     with pytest.MonkeyPatch.context() as patch:
-        size = Size(arguments.gateways, arguments.replicas, 40, 45_000, 0.02, site_count=3)
+        size = Size(arguments.gateways, arguments.replicas, arguments.models, 45_000, 0.02, site_count=3)
         simulation = Simulation(model, patch, seed, size)
         utilization = arguments.utilization * (0.6 if fault in ("site", "third") else 1)
         injection = asyncio.create_task(inject_fault(simulation, fault, simulation.get_rate_per_s(utilization)))
@@ -71,11 +71,12 @@ def main():
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--gateways", type=int, default=154)
     parser.add_argument("--replicas", type=int, default=70)
+    parser.add_argument("--models", type=int, default=40)
     parser.add_argument("--utilization", type=float, default=0.5, help="`site` and `third` get 60%% of it.")
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
     arguments = parser.parse_args()
-    logging.disable(logging.WARNING)
+    logging.disable(logging.ERROR)
     with tempfile.TemporaryDirectory() as directory:
         write_standin(Path(directory), "tiny", 2)  # It has six blocks.
         manifest = pack_model(Path(directory), "standin-0", Identity.generate()).manifest

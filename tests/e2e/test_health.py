@@ -1,8 +1,7 @@
-"""/v1/status, `shardex status` and the metrics name the cause of delayed checks, which slow only the affected model."""
+"""/v1/status, `shardex status` and the metrics name the cause of delayed checks."""
 
 import asyncio
 import contextlib
-import itertools
 import os
 import signal
 
@@ -44,20 +43,13 @@ async def send_requests(client, model, count):
             raise error
 
 
-async def test_absent_replicas_slow_only_their_model_and_are_named(start_cluster):
+async def test_absent_replicas_are_named_and_delay_checks_only_without_a_substitute(start_cluster):
     cluster = await start_cluster(standin_count=2, member_count=9, replica_count=6)
     await cluster.registry.refresh()
-    holder_sets = {
-        manifest.content.name: {
-            frozenset(list_holders(cluster.registry, manifest.manifest_id, index))
-            for index in range(len(manifest.content.blocks))
-        }
-        for manifest in cluster.registry.list_current_manifests()
-    }
-    affected_model, other_model, replica_ids = next(
-        (first, second, replica_ids)
-        for first, second in itertools.permutations(holder_sets)
-        for replica_ids in holder_sets[first] - holder_sets[second]
+    manifests = cluster.registry.list_current_manifests()
+    model_names, replica_ids = (
+        [each.content.name for each in manifests],
+        list_holders(cluster.registry, manifests[0].manifest_id, 0),
     )
     killed, paused = (node for node in cluster.list_nodes(Role.REPLICA) if node.id in replica_ids)
     async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
@@ -67,17 +59,29 @@ async def test_absent_replicas_slow_only_their_model_and_are_named(start_cluster
         assert (status["health"]["state"], status["guarantee"]["is_delayed"]) == ("degraded", False)
         with pause_nodes([paused]):
 
+            async def find_both_replicas():
+                problems = (await client.get_json("/v1/status"))["health"]["problems"]
+                return [each for each in problems if each["node_ids"] == sorted(replica_ids)]
+
+            assert (await wait_until(find_both_replicas))[0]["models"] == []
+            await send_requests(client, model_names[0], 640)  # A substitute fetches the block from its member.
+        with pause_nodes([node for node in cluster.list_nodes(Role.REPLICA) if node is not killed]):
+
             async def get_delayed_status():
-                return (status := await client.get_json("/v1/status"))["guarantee"]["is_delayed"] and status
+                status = await client.get_json("/v1/status")
+                return (
+                    status["guarantee"]["is_delayed"]
+                    and len(status["health"]["problems"][0]["node_ids"]) == 6
+                    and status
+                )
 
             (problem,) = (await wait_until(get_delayed_status))["health"]["problems"]
-            assert (problem["node_ids"], problem["models"]) == (sorted(replica_ids), [affected_model])
+            assert problem["models"] == sorted(model_names)
             with pytest.raises(ApiError, match="429"):
-                await send_requests(client, affected_model, 2000)  # The window bounds the open checks.
-            await send_requests(client, other_model, 320)
+                await send_requests(client, model_names[0], 2000)  # The window bounds the open checks.
             text = await asyncio.to_thread(run_shardex, "status", "--cluster", cluster.cluster_path)
             assert "unconditional" not in text
-            assert f"checks of {affected_model} wait" in text
+            assert f"checks of {', '.join(sorted(model_names))} wait" in text
             async with aiohttp.request("GET", cluster.description.api_urls[0] + "/metrics") as response:
                 assert "shardex_health_replica_unresponsive 1" in await response.text()
         await cluster.restart_node(killed)

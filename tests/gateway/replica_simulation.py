@@ -98,7 +98,7 @@ class Simulation:
         registry = mock.Mock(list_services=lambda _: services)
         registry.declined_blocks = SimpleNamespace(rows={})
         module = "shardex.gateway.scheduler.auditing.judges"
-        monkeypatch.setattr(f"{module}.list_holders", lambda _, *key: list(holder_ids[key]))
+        monkeypatch.setattr("shardex.registry.replicas._list_stored_holders", lambda _, *key: list(holder_ids[key]))
         monkeypatch.setattr(f"{module}.ConnectionPool", lambda *_: mock.Mock(connections=replicas))
         monkeypatch.setattr("shardex.replica.judging._verify_batch", lambda _: asyncio.sleep(0))
         trust = SimpleNamespace(is_revoked=lambda _: False)

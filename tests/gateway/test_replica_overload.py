@@ -49,6 +49,23 @@ async def test_spares_judge_a_block_whose_holders_are_both_slow(model, monkeypat
 
 
 @run_in_virtual_time
+async def test_substitute_judges_a_block_whose_holders_are_both_silent(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0, size=Size(replica_count=12))
+    for replica_id in judges.list_holders(None, "0", 0):
+        asyncio.get_running_loop().call_later(5, simulation.replicas[replica_id].is_running.clear)
+    delays_s = await simulation.run_checks(0.4, duration_s=20)
+    assert max(delays_s) < MAX_CHECK_AGE_S / 2
+
+
+@run_in_virtual_time
+async def test_silent_replica_delays_no_probe_of_another(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0)
+    simulation.replicas["0"].is_running.clear()
+    await asyncio.sleep(9.5)
+    assert simulation.replicas["1"].probe_count == 10 * Size().gateway_count
+
+
+@run_in_virtual_time
 async def test_idle_replicas_take_turns_at_probes_and_a_paused_one_is_found(model, monkeypatch):
     simulation = Simulation(model, monkeypatch, seed=0, size=Size(replica_count=48))
     await asyncio.sleep(24.5)

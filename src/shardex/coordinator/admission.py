@@ -106,7 +106,7 @@ class AdmissionService:
 
     async def _judge_probe(self, request: JudgeProbe) -> Verdict:
         error = UnavailableError("no replica of the block is reachable")
-        holder_ids = list_holders(self._registry, request.manifest_id, request.block_index)
+        holder_ids = list_holders(self._registry, request.manifest_id, request.block_index, self._unresponsive_ids)
         for replica_id in holder_ids:
             connection = self._replicas.connections.get(replica_id)
             if connection is None or self._is_avoided(replica_id, holder_ids):

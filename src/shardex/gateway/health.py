@@ -145,11 +145,14 @@ class HealthMonitor:
     def _list_audit_problems(self) -> list[Problem]:
         registry, problems = self._node.registry, []
         manifests = {manifest.manifest_id: manifest.content for manifest in registry.list_current_manifests()}
-        if node_ids := sorted(self._replicas.unresponsive_ids):
+        if node_ids := sorted(lost_ids := self._replicas.unresponsive_ids):
             names = sorted(
                 content.name
                 for manifest_id, content in manifests.items()
-                if any(set(list_holders(registry, manifest_id, i)) <= set(node_ids) for i in range(len(content.blocks)))
+                if any(
+                    set(list_holders(registry, manifest_id, i, lost_ids)) <= lost_ids
+                    for i in range(len(content.blocks))
+                )
             )
             effect = f"checks of {_format_list(names)} wait" if names else "other replicas check every block"
             description = f"No answer from replica {_format_node_ids(node_ids)}; {effect}."

@@ -87,6 +87,7 @@ class Registry:
         self.ownership = Ownership(self.roster, self.partitions, self.services)
         self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
         self.holdings = Table(store, "holdings", Holdings, 2, [1], zlib_dictionary=b"")  # By replica ID.
+        self.replica_heartbeats = Table(store, "replica_heartbeats", bool)  # By replica ID. No gateway mirrors it.
         self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
         self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
@@ -113,6 +114,7 @@ class Registry:
             self.services,
             self.declined_blocks,
             self.holdings,
+            *(() if gateway_id else [self.replica_heartbeats]),
             self.api_keys,
             self.publishers,
             self.revocations,

@@ -1,6 +1,6 @@
 """The partition of blocks among the replicas: which should hold a block, and which do."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from blake3 import blake3
 
@@ -57,8 +57,20 @@ def has_file(registry: Registry, replica_id: str, manifest_id: str, path: str) -
     return row is not None and row.has_file(manifest_id, path)
 
 
-def list_holders(registry: Registry, manifest_id: str, block_index: int) -> list[str]:
-    """Return the IDs of the replicas that hold a block, preferred one first. If none does, of those that fetch it."""
+def list_holders(registry: Registry, manifest_id: str, block_index: int, lost_ids: Set[str] = frozenset()) -> list[str]:
+    """Return the IDs of the replicas that hold a block, preferred one first. If none does, of those that fetch it.
+
+    If all are in `lost_ids`, a substitute follows them, which fetches the block from the members at its first check.
+    """
+    holder_ids = _list_stored_holders(registry, manifest_id, block_index)
+    if not (holder_ids and lost_ids >= set(holder_ids)):
+        return holder_ids
+    other_ids = {service.address.node_id for service in registry.list_services(Role.REPLICA)}.difference(lost_ids)
+    candidate_ids = (each for each in other_ids if not has_declined(registry, each, manifest_id, block_index))
+    return holder_ids + rank_replicas(manifest_id, block_index, candidate_ids)[:1]
+
+
+def _list_stored_holders(registry: Registry, manifest_id: str, block_index: int) -> list[str]:
     machines = map_replica_machines(registry)
     if manifest := registry.get_manifest(manifest_id):
         path = manifest.content.blocks[block_index].file.path

@@ -4,7 +4,7 @@ An overload must not add work. So a call does not time out while the block's hol
 that moves is withdrawn from the first replica's queue and keeps its age in the next one.
 
 A popular block needs more than its two holders, even while most replicas are idle. Once both holders' backlogs exceed
-the time to download the block, its checks go to a spare: the next replica in the block's order that keeps up.
+the time to download the block, its checks go to spares: the next replicas in the block's order.
 """
 
 import asyncio
@@ -77,6 +77,7 @@ BLOCK_DOWNLOAD_BYTES_PER_S = 10e6
 MAX_VERDICT_DELAY_S = 0.5
 SLOW_HOLDER_BACKOFF_S = 30.0
 MAX_BACKLOG_RATIO = 4  # A call times out at a holder whose backlog is this many times that of another.
+MAX_SPARE_COUNT = 8  # Per block.
 _POLL_INTERVAL_S = 0.2
 _MAX_TIMEOUT_DOUBLING_COUNT = 6
 _MAX_TIMEOUT_EXTENSION_FACTOR = 8
@@ -102,6 +103,7 @@ class Judges:
         self._pool = ConnectionPool(endpoint, Role.REPLICA)
         self.prober = ServiceProber(registry, Role.REPLICA, self._pool.connections, GetBacklog())
         self.status = ReplicaStatus(registry, self._pool.connections)
+        self._spare_turns = itertools.count()
         self._failing_ids: set[str] = set()
         self._call_slots: dict[str, asyncio.Semaphore] = collections.defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
@@ -205,7 +207,7 @@ class Judges:
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
-            holder_ids = list_holders(self._registry, manifest_id, block_index)
+            holder_ids = list_holders(self._registry, manifest_id, block_index, self.prober.unresponsive_ids)
             replica_ids = self._list_judges(model, block_index, token_count)
             replica_ids.sort(key=lambda each: self._rank_replica(each, manifest_id))
             # No check may be dropped, so a holder with too little memory follows the others once they have all failed.
@@ -213,7 +215,7 @@ class Judges:
             smaller_ids = [each for each in holder_ids if have_failed and each not in replica_ids]
             select_spare = functools.partial(self._select_spare, model, block_index, token_count, holder_ids)
             if spare_id := select_spare():
-                replica_ids, holder_ids = [spare_id, *replica_ids], [spare_id, *holder_ids]
+                replica_ids = [spare_id, *replica_ids]
             # A call leaves the holders for a spare only in a round that began without one, since that may refuse it.
             find_spare = (lambda: None) if spare_id else select_spare
             self.prober.record_use(holder_ids)
@@ -224,9 +226,9 @@ class Judges:
                 if is_overloaded and find_spare():
                     break
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
-                is_avoided = functools.partial(self._is_avoided, replica_id, holder_ids)
+                is_avoided = functools.partial(self._is_avoided, replica_id, manifest_id, block_index)
                 due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
-                is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :], find_spare)
+                is_slow = functools.partial(self._is_slow, due_at_s, replica_ids[index + 1 :], find_spare)
                 is_queued = functools.partial(self._has_similar_backlog, replica_id, manifest_id, replica_ids)
                 conditions = _CallConditions(is_avoided, is_slow, is_queued)
                 request = _replace_age(request, get_monotonic_s() - requested_at_s)
@@ -243,38 +245,52 @@ class Judges:
         raise RevokedError(f"manifest_id={manifest_id} is revoked")
 
     def _list_judges(self, model: Model, block_index: int, token_count: int) -> list[str]:
-        holder_ids = list_holders(self._registry, model.manifest.manifest_id, block_index)
+        holder_ids = list_holders(self._registry, model.manifest.manifest_id, block_index, self.prober.unresponsive_ids)
         return self.status.list_fitting_replicas(holder_ids, model.manifest, block_index, token_count) or holder_ids
 
     def _select_spare(self, model: Model, block_index: int, token_count: int, holder_ids: list[str]) -> str | None:
-        """A holder that does not answer has no say. If none answers, the block may have no source."""
+        """All gateways see the same backlogs, a second late, so the spares that keep up take turns."""
         manifest, responses = model.manifest, self.prober.responses
         backlogs_s = [responses[each].get(manifest.manifest_id, 0.0) for each in holder_ids if each in responses]
+        backlog_s = min(backlogs_s, default=0.0)
         download_s = manifest.content.blocks[block_index].file.size_bytes / BLOCK_DOWNLOAD_BYTES_PER_S
-        if min(backlogs_s, default=0.0) <= MAX_VERDICT_DELAY_S + download_s:
+        if backlog_s <= MAX_VERDICT_DELAY_S + download_s:
             return None
-        max_backlog_s = min(backlogs_s) / MAX_BACKLOG_RATIO
+        candidate_ids = (
+            each
+            for each in self._rank_replicas(manifest.manifest_id, block_index)
+            if each in responses
+            and each not in holder_ids
+            and not has_declined(self._registry, each, manifest.manifest_id, block_index)
+            and self.status.list_fitting_replicas([each], manifest, block_index, token_count)
+        )
+        # Each spare downloads the block, so a large one has a single spare.
+        spare_ids = list(itertools.islice(candidate_ids, MAX_SPARE_COUNT if download_s < BACKLOG_STEP_S else 1))
+        self.prober.record_use(spare_ids)
         spare_ids = [
             each
-            for each in responses.keys() - self._failing_ids - set(holder_ids)
-            if max(responses[each].values(), default=0.0) < max_backlog_s
-            and not has_declined(self._registry, each, manifest.manifest_id, block_index)
+            for each in spare_ids
+            if each not in self._failing_ids
+            and max(responses[each].values(), default=0.0) < backlog_s / MAX_BACKLOG_RATIO
         ]
-        spare_ids = self.status.list_fitting_replicas(spare_ids, manifest, block_index, token_count)
-        return next(iter(rank_replicas(manifest.manifest_id, block_index, spare_ids)), None)
+        return spare_ids[next(self._spare_turns) % len(spare_ids)] if spare_ids else None
 
-    def _is_avoided(self, replica_id: str, holder_ids: list[str]) -> bool:
+    def _is_avoided(self, replica_id: str, manifest_id: str, block_index: int) -> bool:
         """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
-        return replica_id in self.prober.unresponsive_ids and not self.prober.unresponsive_ids.issuperset(holder_ids)
+        prober = self.prober
+        if replica_id not in prober.failure_counts and replica_id not in prober.unresponsive_ids:
+            return False
+        holder_ids = list_holders(self._registry, manifest_id, block_index, prober.unresponsive_ids)
+        other_ids = set(holder_ids) - prober.unresponsive_ids
+        return bool(other_ids if replica_id in prober.unresponsive_ids else other_ids & prober.responses.keys())
 
-    def _is_slow(
-        self, manifest_id: str, due_at_s: float, remaining_ids: list[str], find_spare: Callable[[], str | None]
-    ) -> bool:
-        """Return whether a call is past `due_at_s` while one of `remaining_ids`, or a spare, keeps up."""
-        responses = [self.prober.responses[each] for each in remaining_ids if each in self.prober.responses]
-        backlogs_s = [response.get(manifest_id, 0.0) for response in responses]
-        has_idle_holder = any(backlog_s < MAX_VERDICT_DELAY_S / 2 for backlog_s in backlogs_s)
-        return get_monotonic_s() > due_at_s and (has_idle_holder or find_spare() is not None)
+    def _is_slow(self, due_at_s: float, remaining_ids: list[str], find_spare: Callable[[], str | None]) -> bool:
+        """Return whether a call is past `due_at_s` while one of `remaining_ids`, or a spare, has no backlog."""
+        if get_monotonic_s() <= due_at_s:
+            return False
+        responses = (self.prober.responses[each] for each in remaining_ids if each in self.prober.responses)
+        has_idle_holder = any(max(each.values(), default=0.0) < MAX_VERDICT_DELAY_S for each in responses)
+        return has_idle_holder or find_spare() is not None
 
     def _has_similar_backlog(self, replica_id: str, manifest_id: str, replica_ids: list[str]) -> bool:
         """Return whether the replica reports a backlog of the model, and none of `replica_ids` a far shorter one."""
@@ -344,6 +360,8 @@ class Judges:
     def _update_replicas(self) -> None:
         addresses = [service.address for service in self._registry.list_services(Role.REPLICA)]
         self._pool.set_addresses(addresses)
+        replica_ids = [address.node_id for address in addresses]
+        self._rank_replicas = functools.cache(functools.partial(rank_replicas, replica_ids=replica_ids))
 
 
 async def _send_call(

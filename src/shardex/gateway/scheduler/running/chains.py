@@ -241,7 +241,7 @@ class Chains:
         if can_leave and self._directory.is_changing_owner(manifest_id, model.layout.block_count):
             return False
         return not unresponsive_ids or not any(
-            unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
+            unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index, unresponsive_ids))
             for index in range(model.layout.block_count)
         )
 

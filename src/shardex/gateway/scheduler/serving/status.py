@@ -51,13 +51,16 @@ class SchedulerStatus:
         if not engine.auditor.judges.status.can_check(manifest):
             return True
         unresponsive_ids = engine.auditor.replica_prober.unresponsive_ids
-        last_holder_ids = list_holders(self._node.registry, manifest_id, len(manifest.content.blocks) - 1)
-        if needs_selection and unresponsive_ids.issuperset(last_holder_ids):
-            return True
+
+        def lacks_replica(block_index: int) -> bool:
+            holder_ids = list_holders(self._node.registry, manifest_id, block_index, unresponsive_ids)
+            return unresponsive_ids.issuperset(holder_ids)
+
         block_indices = range(len(manifest.content.blocks))
+        if needs_selection and lacks_replica(block_indices[-1]):
+            return True
         if not engine.is_servable(manifest_id):  # Another scheduler's windows are unknown, but fill without a replica.
-            holder_lists = (list_holders(self._node.registry, manifest_id, index) for index in block_indices)
-            return bool(unresponsive_ids) and any(map(unresponsive_ids.issuperset, holder_lists))
+            return bool(unresponsive_ids) and any(map(lacks_replica, block_indices))
         failed_since_s = get_monotonic_s() - MAX_FAILURE_AGE_S
         for index in block_indices:
             members = [
@@ -65,8 +68,6 @@ class SchedulerStatus:
                 for each in engine.directory.loaders[manifest_id, index]
                 if not (each.is_unresponsive or each.failures.has_lasting_failures(failed_since_s))
             ]
-            if not any(member.lag.has_room() for member in members) and (
-                not members or unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
-            ):
+            if not any(member.lag.has_room() for member in members) and (not members or lacks_replica(index)):
                 return True
         return False
