@@ -5,6 +5,7 @@ faster, with the same records, so their population is steady after WARMUP_S.
 """
 
 import asyncio
+import functools
 import itertools
 import logging
 import multiprocessing
@@ -31,9 +32,9 @@ SAMPLE_COUNT = 6  # Intervals, for each of which the largest backlog is printed.
 GATEWAY_COUNT = 128
 
 
-async def write_records(operator, population, gateway_indexes, rate_per_s, start_time_s, end_time_s):
+async def write_records(open_store, population, gateway_indexes, rate_per_s, start_time_s, end_time_s):
     """Return the acknowledged credit, the commits' latencies and the counters after the warm-up."""
-    store = open_node_store(operator.config, operator.path)
+    store = open_store()
     writers = [
         LedgerWriter(store, f"gateway-{index}", list, lambda: counters.update(["fences"])) for index in gateway_indexes
     ]
@@ -87,7 +88,8 @@ async def measure_ledger(operator, store, options, measure_costs):
     times_s, loop = (start_time_s, start_time_s + WARMUP_S + duration_s), asyncio.get_running_loop()
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
         shares = [range(index, GATEWAY_COUNT, process_count) for index in range(process_count)]
-        arguments = ((operator, population, each, options.rate * len(each) / GATEWAY_COUNT) for each in shares)
+        open_store = functools.partial(open_node_store, operator.config, operator.path)
+        arguments = ((open_store, population, each, options.rate * len(each) / GATEWAY_COUNT) for each in shares)
         loads = [loop.run_in_executor(executor, run_load_process, *each, *times_s) for each in arguments]
         await asyncio.sleep(start_time_s + WARMUP_S - time.time())
         async with measure_costs("ledger"):
