@@ -85,15 +85,16 @@ async def measure_closes(cooperative, load, survivors):
     started_at_s, archive, closers = time.time(), cooperative.create_archive_client(), []
     for writer in survivors:
         store = cooperative.create_client()
-        closers.append(Closes(store, writer, History(store, archive)))
-    tasks = [call_as("closers", asyncio.create_task, closes.run()) for closes in closers]
+        closers.append((writer, Closes(store, writer, History(store, archive))))
+    tasks = [call_as("closers", asyncio.create_task, closes.run()) for _, closes in closers]
 
     async def close_stream(writer, stream, age_s):
         jobs = stream.create_record(min(age_s, stream.list_record_times_s()[-1]), 0).jobs
         attempt = DeliveredAttempt([job.signed_receipt.receipt for job in jobs], [job.credit for job in jobs])
-        closes, ids = random.choice(closers), (stream.record.request_id, stream.record.account_id)
+        (closer, closes), ids = random.choice(closers), (stream.record.request_id, stream.record.account_id)
 
         async def create_record(previous):
+            await closer.load_standings([each.member_id for each in attempt.receipts])
             return create_close(*ids, previous, [attempt], lambda _: [Disposition.UNDRAWN] * BLOCK_COUNT, time.time())
 
         await closes.write_close(closes.create_close(ids[0], writer.process_id), create_record)

@@ -43,7 +43,6 @@ LOOKUP_INTERVAL_S = 6.0
 FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
 RETRY_DELAY_S = 0.5
 MAX_SEAL_COUNT = 400  # Per transaction.
-CONCURRENT_LOOKUP_COUNT = 8  # Half of the reads that a store client runs at once.
 
 CreateRecord = Callable[[LoggedRequest | None], Awaitable[RequestRecord | None]]
 
@@ -92,7 +91,6 @@ class Closes:
         self._writer = writer
         self._history = history
         self._unsealed: dict[Close, None] = {}  # An ordered set.
-        self._lookup_slots = asyncio.Semaphore(CONCURRENT_LOOKUP_COUNT)
 
     async def run(self) -> NoReturn:
         await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
@@ -141,9 +139,9 @@ class Closes:
     async def _find_record(self, close: Close) -> LoggedRequest | None:
         if close.written and close.written[1] == self._writer.rollback_count:
             return close.written[0]
-        async with self._lookup_slots:
-            if not close.may_be_written:
-                return await self._history.find_unclosed_request(close.request_id)
+        if not close.may_be_written:
+            return await self._history.find_unclosed_request(close.request_id)
+        async with self._history.search_slots:
             try:
                 return await self._history.find_request(close.request_id)
             except NotFoundError:

@@ -1,5 +1,6 @@
 """Searching the committed requests, which are in the gateways' logs or in the archive."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
@@ -22,9 +23,11 @@ from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
 from shardex.ledger.segment import LoggedRequest, RequestQuery, select_requests
 from shardex.store.interface import Selector, Snapshot, Store
+from shardex.store.read_batcher import ReadBatcher
 
 logger = logging.getLogger(__name__)
 
+CONCURRENT_SEARCH_COUNT = 8  # For closes. It is half of the reads that a store client runs at once.
 NEARBY_BATCH_COUNT = 6  # Read first: a short request ends within this many batches of its start.
 HEDGE_DELAY_S = (
     0.5  # The end of a stream waits for this search when a site is lost, and so may its segments' holders be.
@@ -50,6 +53,8 @@ class History:
     def __init__(self, store: Store, archive: ArchiveClient) -> None:
         self._store = store
         self._archive = archive
+        self._index_reads = ReadBatcher(store)
+        self.search_slots = asyncio.Semaphore(CONCURRENT_SEARCH_COUNT)
 
     async def find_request(self, request_id: str) -> LoggedRequest:
         """Return the request's newest record."""
@@ -105,19 +110,22 @@ class History:
     async def _find_unclosed_request(self, request_id: ParsedRequestId) -> LoggedRequest | None:
         writer_id, query = request_id.writer_id, RequestQuery(request_id.text)
         bucket_key = get_bucket_key(writer_id, request_id.text)
-        snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(bucket_key))
+        snapshot = await self._index_reads.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(bucket_key))
         head = layout.decode_entry(snapshot, layout.HEAD_PREFIX + writer_id, layout.Head)
         bucket = layout.decode_entry(snapshot, bucket_key, IndexBucket)
         logged, row = bucket.decode_record(request_id.text), bucket.records.get(request_id.text)
         is_indexed = row is not None or _get_start_sequence(request_id, head) >= bucket.after_sequence
-        if is_indexed and head.sequence <= bucket.last_sequence + NEARBY_BATCH_COUNT:
-            ranges = [(row - 1, row)] if isinstance(row, int) else []
-            with contextlib.suppress(LogTruncatedError):
-                for sequences in (*ranges, (bucket.last_sequence, head.sequence)):
-                    async for stored in iterate_log(self._store, writer_id, *sequences):
-                        logged = next(reversed(select_requests(stored, query)), logged)
-                return logged
-        return await self._search_log(await self._read_log_end(writer_id), request_id, query)
+        if is_indexed and head.sequence == bucket.last_sequence and not isinstance(row, int):
+            return logged
+        async with self.search_slots:
+            if is_indexed and head.sequence <= bucket.last_sequence + NEARBY_BATCH_COUNT:
+                ranges = [(row - 1, row)] if isinstance(row, int) else []
+                with contextlib.suppress(LogTruncatedError):
+                    for sequences in (*ranges, (bucket.last_sequence, head.sequence)):
+                        async for stored in iterate_log(self._store, writer_id, *sequences):
+                            logged = next(reversed(select_requests(stored, query)), logged)
+                    return logged
+            return await self._search_log(await self._read_log_end(writer_id), request_id, query)
 
     async def _read_log_end(self, writer_id: str, *selectors: Selector) -> Snapshot:
         keys = layout.HEAD_PREFIX + writer_id, layout.ARCHIVE_KEY

@@ -15,6 +15,7 @@ from shardex.ledger.accounts import Member
 from shardex.ledger.encoding import encode_value
 from shardex.ledger.views import Standing
 from shardex.store.interface import Selector, Store
+from shardex.store.read_batcher import ReadBatcher
 from shardex.tasks import wait_for_event
 
 REFRESH_INTERVAL_S = 2.0
@@ -25,7 +26,7 @@ MIN_REFRESH_INTERVAL_S = 0.05  # While new members are asked about.
 MAX_READ_COUNT = 256  # Per refresh.
 MAX_WRITE_COUNT = 500  # Per transaction.
 MAX_WRITES_PER_S = 250
-IDLE_TIMEOUT_S = 600.0  # A member that nobody asks about for this long is no longer read.
+IDLE_TIMEOUT_S = 60.0  # A member that nobody asks about for this long is no longer read.
 _NO_STANDING = Standing()
 
 
@@ -33,7 +34,7 @@ class Standings:
     """A gateway's copy of the standings that it has asked about."""
 
     def __init__(self, store: Store) -> None:
-        self._store = store
+        self._reads = ReadBatcher(store)  # Each close of a lost gateway's stream loads the standings of its route.
         self._standings: dict[str, Standing] = {}  # The least recently read first.
         self._used_at_s: dict[str, float] = {}
         self._has_new_members = asyncio.Event()
@@ -47,7 +48,7 @@ class Standings:
     async def load_standings(self, member_ids: Collection[str]) -> None:
         unread_ids = iter(member_ids)
         while group := list(itertools.islice(unread_ids, MAX_READ_COUNT)):
-            snapshot = await self._store.read(*(Selector(layout.STANDING_PREFIX + each) for each in group))
+            snapshot = await self._reads.read(*(Selector(layout.STANDING_PREFIX + each) for each in group))
             for member_id in group:
                 self._used_at_s.setdefault(member_id, get_monotonic_s())
                 self._standings.pop(member_id, None)
