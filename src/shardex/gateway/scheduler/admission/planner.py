@@ -69,6 +69,8 @@ _RESERVED_TOKEN_COUNT = 128  # A stream's cost is that of the middle of its next
 _ROUTE_MEMORY_S = 10.0
 _OVERLOAD_MEMORY_S = 2.0
 _COST_FACTOR_GAIN = 0.25
+_MAX_REPORTED_STRETCH = 4.0
+_STRETCH_MEMORY_S = 0.1  # Of computation.
 
 
 class RefusalCause(enum.Enum):
@@ -245,6 +247,9 @@ class Planner:
     def record_report(self, member: MemberState, report: HopTimes) -> None:
         """A member that has run several models since its previous report says nothing about the cost of one."""
         load = member.load
+        if report.compute_s:
+            stretch = min(_MAX_REPORTED_STRETCH, 1 + report.core_wait_s / report.compute_s)
+            load.stretch += min(1.0, report.compute_s / _STRETCH_MEMORY_S) * (stretch - load.stretch)
         if len(load.manifest_ids) == 1 and (costs := self._costs.get(next(iter(load.manifest_ids)))):
             load.cost_factor += _COST_FACTOR_GAIN * (costs.record_report(report) - load.cost_factor)
         if len(load.manifest_ids) > 1:

@@ -177,7 +177,8 @@ class RouteLoad:
 
     def predict_first_token_s(self, job: Reservation) -> float:
         """`job` is not on the route yet, as in the next method."""
-        return job.waited_s + self.predict_prompt_s(self._compute_prompt_s(job)) + self._compute_contention_s(job)
+        compute_s = self._compute_prompt_s(job, self._prompt_fit.stretch if self.is_remote else math.inf)
+        return job.waited_s + self.predict_prompt_s(compute_s) + self._compute_contention_s(job)
 
     def predict_utilization(self, job: Reservation, shared_delay_s: float) -> float:
         """Return above 1 if `job`, or one that is already on the route, would risk a deadline.
@@ -271,15 +272,18 @@ class RouteLoad:
             load.memory_bytes += sign * size.memory_bytes
             load.spool_bytes += sign * size.spool_bytes
 
-    def _compute_prompt_s(self, job: Reservation) -> float:
-        """Return the time of its computation, and of the earlier prompts' at the busiest member."""
+    def _compute_prompt_s(self, job: Reservation, measured_stretch: float = math.inf) -> float:
+        """Return the time of its computation, and of the earlier prompts' at the busiest member.
+
+        A route has measured no wait for a core when a burst begins. So the earlier prompts also take what their member
+        reports beyond `measured_stretch`.
+        """
         assert job.prompt
-        return max(
-            [
-                each.load.cost_factor * (each.load.prompt_share * job.timeout_s + job.prompt.idle_s)
-                for each in self.members
-            ]
-        )
+        durations_s = []
+        for load in (member.load for member in self.members):
+            queued_s = load.prompt_share * job.timeout_s * max(1.0, load.stretch / measured_stretch)
+            durations_s.append(load.cost_factor * (queued_s + job.prompt.idle_s))
+        return max(durations_s)
 
     def _compute_contention_s(self, job: Reservation) -> float:
         """Return what sharing cores with other routes may add to its prompt."""

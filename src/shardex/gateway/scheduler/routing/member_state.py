@@ -34,6 +34,7 @@ class MemberLoad:
     spool_bytes: int = 0
     paused_count: int = 0  # The jobs that wait for a larger reservation; see `running/growth.py`.
     cost_factor: float = 1.0  # Its reported times, divided by those of its model's typical member.
+    stretch: float = 1.0  # Its reported time computing and waiting for a core, divided by the first.
     manifest_ids: set[str] = dataclasses.field(default_factory=set)  # Of the jobs that its next report may cover.
 
 

@@ -182,7 +182,12 @@ class Router:
         return Route(members, relayed_edges, linked_by_s)
 
     def _arrange_standbys(self, manifest_id: str, model: _ModelChains) -> None:
-        """Keep the standbys that are still healthy, so that their links last. A block without one has a holder."""
+        """Keep the standbys that are still healthy, so that their links last. A block without one has a holder.
+
+        A surge delays standbys too, and each change would add a route that has measured nothing.
+        """
+        if self._now_s < model.surge_until_s:
+            return
         chain: _Chain = []
         for block_index, holder in enumerate(model.chains[0] if model.chains else ()):
             key = manifest_id, block_index
