@@ -145,7 +145,7 @@ class Watchdog:
                 self._compare_members(manifest_id, route, now_s)
 
     def _compare_members(self, manifest_id: str, route: RouteLoad, now_s: float) -> None:
-        """Compare each member of a slow route with the fast ones, and with those that could replace it."""
+        """Compare each member of a slow route with its fast ones, which have the same jobs, and with those that could replace it."""
         alternatives = {
             member: [each for each in self._router.get_loaders((manifest_id, index)) if each not in route.members]
             for index, member in enumerate(route.members)
@@ -157,7 +157,7 @@ class Watchdog:
                 delays_s[member] = delay_s
         if len(delays_s) < len(members):
             return
-        fast_delay_s = sorted(delays_s.values())[len(delays_s) // 4]
+        fast_delay_s = sorted(map(delays_s.__getitem__, route.members))[(len(route.members) - 1) // 4]
         factor = REMOTE_DELAY_FACTOR if route.is_remote else LOCAL_DELAY_FACTOR
         for member, others in alternatives.items():
             best = min(others, key=delays_s.__getitem__, default=None)
