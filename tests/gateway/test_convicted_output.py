@@ -21,7 +21,7 @@ class ConvictedChain:
         self.members, self.sources, self.output_ids, self.convicted_index = [], [], [], convicted_index
         request = GenerationRequest("request", "account", model.manifest, [1], 6, Sampling())
         chains = mock.Mock(start_attempt=self.start_attempt, failover_count=0)
-        job = mock.Mock(prompt=None, network_s=0.0, get_deadline_s=lambda: 0.0, **{"costs.token_interval_s": 0.2})
+        job = mock.Mock(prompt=None, compute_delivery_deadline_s=lambda _: 0.0)
         chains.admission.get_reservation.return_value = job
         chains.admission.wait_for_recomputation = mock.AsyncMock()
         chains.resumption.get_predecessors = lambda attempt: attempt.predecessors if is_resumed else ()
