@@ -145,7 +145,7 @@ class Watchdog:
                 self._compare_members(manifest_id, route, now_s)
 
     def _compare_members(self, manifest_id: str, route: RouteLoad, now_s: float) -> None:
-        """Compare each member of a slow route with its fast ones, which have the same jobs, and with those that could replace it."""
+        """Compare each member of a slow route with its fast ones, which have the same jobs, and with replacements."""
         alternatives = {
             member: [each for each in self._router.get_loaders((manifest_id, index)) if each not in route.members]
             for index, member in enumerate(route.members)
