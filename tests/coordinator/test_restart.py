@@ -99,6 +99,18 @@ async def test_member_that_stays_unconnected_loses_its_lease(start_restart, monk
     assert not member.trust.has_lease
 
 
+async def test_member_whose_two_coordinators_are_silent_gets_a_lease_from_the_third(create_plane, monkeypatch):
+    member = await (await create_plane(3)).start_node("member")
+    await wait_until(lambda: len(member.link.pool.connections) == 2 and member.trust.has_lease)
+    monkeypatch.setattr(link, "HEDGE_DELAY_S", 0.01)
+    for connection in member.link.pool.connections.values():
+        monkeypatch.setattr(connection, "call", lambda *_: asyncio.Event().wait())
+    get_time_s = member.trust.get_time_s
+    member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S
+    await member.link._renew_with_any()
+    assert member.trust.has_lease
+
+
 async def request_lease_after_expiry(member):
     get_time_s = member.trust.get_time_s
     member.trust.get_time_s = lambda: get_time_s() + LEASE_DURATION_S

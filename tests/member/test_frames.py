@@ -11,7 +11,7 @@ import pytest
 from shardex.chain.frames import create_frame, list_steps
 from shardex.chain.hop_times import HopTimes
 from shardex.chain.messages import FailureCause, JobFailed, Step
-from shardex.errors import RevokedError
+from shardex.errors import LeaseExpiredError, RevokedError
 from shardex.member.hop_meter import HopMeter
 from tests.member.test_reservations import compute_prompt, create_member, model  # noqa: F401
 
@@ -106,10 +106,13 @@ async def test_frame_from_another_connection_is_ignored(member):
     assert {job.received_count for job in member.jobs} == {PROMPT_TOKEN_COUNT}
 
 
-async def test_no_step_of_a_revoked_manifest_runs(member):
-    member.runner._node.trust.require.side_effect = RevokedError("revoked")
+@pytest.mark.parametrize(
+    ("error_type", "cause"), [(RevokedError, FailureCause.BUSY), (LeaseExpiredError, FailureCause.NO_LEASE)]
+)
+async def test_no_step_of_an_untrusted_manifest_runs(member, error_type, cause):
+    member.runner._node.trust.require.side_effect = error_type("untrusted")
     frames, causes = await run_frame(member, list_next_steps(member))
-    assert (frames, list(causes.values())) == ([], [FailureCause.BUSY] * 5)
+    assert (frames, list(causes.values())) == ([], [cause] * 5)
 
 
 @pytest.mark.parametrize("is_regular", [False, True])

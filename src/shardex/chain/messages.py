@@ -39,11 +39,12 @@ class Step(Struct, gc=False):
 
 
 class FailureCause(enum.IntEnum):
-    BUSY = 0  # The member lacks the block or a trust lease, or is stopping.
+    BUSY = 0  # The member lacks the block, or is stopping.
     LINK = 1  # A direct edge of the job broke.
     INPUT = 2  # The member refused its input.
     FULL = 3  # The member cannot reserve the memory or the spool space for a job's next positions.
     NO_PREFIX = 4  # The member no longer holds the prefix that the job extends.
+    NO_LEASE = 5
 
 
 class JobFailed(Message):

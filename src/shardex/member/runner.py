@@ -31,7 +31,14 @@ from shardex.chain.messages import (
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError, OverloadedError, ShardexError, UnavailableError, VerificationError
+from shardex.errors import (
+    InvalidInputError,
+    LeaseExpiredError,
+    OverloadedError,
+    ShardexError,
+    UnavailableError,
+    VerificationError,
+)
 from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
 from shardex.member.forwarding import Forwarder
@@ -176,7 +183,7 @@ class JobRunner:
         except InvalidInputError as error:
             reason = str(error)
         except ShardexError as error:
-            job.fail(FailureCause.BUSY, str(error))
+            job.fail(FailureCause.NO_LEASE if isinstance(error, LeaseExpiredError) else FailureCause.BUSY, str(error))
             return False
         if self._behavior:
             reason = self._behavior.alter_refusal(job, reason)

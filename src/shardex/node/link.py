@@ -43,7 +43,8 @@ MEMBER_CONNECTION_COUNT = 2
 SELECTION_INTERVAL_S = 10.0
 # After all coordinators restart, a member's second handshake must not delay another's first.
 SECOND_CONNECTION_DELAY_S = LEASE_DURATION_S
-# The handshakes of a large co-op can outlast a lease, so a node without a connection asks for a signed one.
+# The handshakes of a large co-op can outlast a lease, and both connected coordinators may be silent. So a node
+# that gets no grant asks for a signed lease.
 SIGNED_LEASE_MARGIN_S = 12.0  # Of its remaining lease.
 MAX_UNCONNECTED_S = 90.0  # A node whose certificate is refused must still lose its lease.
 
@@ -175,7 +176,6 @@ class CoordinatorLink:
     async def _renew_with_any(self) -> bool:
         if not self.pool.connections:
             self.last_error = str(self._create_unreachable_error())
-            await self._try_signed_lease()
         for connection in sorted(
             set(self.pool.connections.values()) - self._renewing_connections, key=self._get_preference
         ):
@@ -185,6 +185,7 @@ class CoordinatorLink:
                 return True
             self._failed_at_s[connection.peer_id] = get_monotonic_s()
         self._end_single_connection()
+        await self._try_signed_lease()
         return False
 
     async def _try_signed_lease(self) -> None:
@@ -194,6 +195,7 @@ class CoordinatorLink:
         if not (addresses and is_recent and trust.lease_remaining_s < SIGNED_LEASE_MARGIN_S):
             return
         # A silent coordinator takes CALL_TIMEOUT_S, so the next attempt must go to another.
+        addresses = [each for each in addresses if each.node_id not in self.pool.connections] or addresses
         address = random.choice([each for each in addresses if each != self._failed_lease_address] or addresses)
         request = create_lease_request(trust.set_digest)
         requested_at_s = trust.get_time_s()

@@ -18,7 +18,7 @@ from shardex.chain.messages import ExtendJob, FailureCause, JobFailed, StartJob,
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
 from shardex.clock import get_monotonic_s
-from shardex.errors import NotFoundError, OverloadedError, ProtocolError, ShardexError, UnavailableError
+from shardex.errors import NotFoundError, OutageError, OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.scheduler.committed import CommittedAttempt, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge
 from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
@@ -248,6 +248,8 @@ class Attempt:
             member.failures.record_failure(get_monotonic_s(), min_duration_s)
         if failure.cause == FailureCause.FULL:
             self.end(OverloadedError(f"the member with block_index={block_index} is full: {failure.reason}"))
+        elif failure.cause == FailureCause.NO_LEASE:  # If no holder has one, the stream pauses at its front end.
+            self.end(OutageError(f"the member with block_index={block_index} refuses: {failure.reason}"))
         elif failure.cause == FailureCause.INPUT:  # It may have refused rightly, so the error does not name it.
             self.end(UnavailableError(f"the input of block_index={block_index} was refused: {failure.reason}"))
         else:
