@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from shardex.accounting.service import create_reader
-from shardex.errors import NoRouteError, RevokedError, UnavailableError
+from shardex.errors import InsufficientCreditError, NoRouteError, RevokedError, UnavailableError
 from tests.api.harness import MEMBER_ID
 from tests.api.test_billing import (  # noqa: F401
     TOKEN_COUNT,
@@ -174,3 +174,24 @@ async def test_finished_call_is_sent_without_its_scheduler_unless_a_member_is_co
         response = await exchange.read_response()
     assert (b'"tool_calls"' in response, b"a member was convicted" in response) == (not is_convicted, is_convicted)
     await require_payment(exchange, registry, response, 1 if is_convicted else 2)
+
+
+@pytest.mark.parametrize("is_spent", [False, True])
+async def test_continuation_without_credit_waits_for_the_earlier_part_and_then_ends_with_length(
+    exchange, registry, is_spent
+):
+    await exchange.start_stream(max_tokens=3)
+    reserve, errors = exchange.engine.writer.reserve, [InsufficientCreditError("no credit")] * (100 if is_spent else 1)
+
+    async def reserve_or_refuse(*arguments):
+        if errors:
+            raise errors.pop()
+        return await reserve(*arguments)
+
+    exchange.engine.writer.reserve = reserve_or_refuse
+    exchange.link._channel.close()
+    if not is_spent:
+        (await exchange.wait_for_attempt(1)).emit_tokens(2)
+    response, token_count = await exchange.read_response(), 1 if is_spent else 3
+    assert count_tokens(response) == token_count and b'"length"' in response and response.endswith(b"[DONE]\n\n")
+    await require_payment(exchange, registry, response, token_count)

@@ -180,17 +180,19 @@ class Request:
             self._gateway.auditor.end_attempt(ticket_id)
         return await self.billing.commit_record(token_count if is_delivered else 0, is_interim=is_running or is_interim)
 
-    async def close_stream(self, frontend, token_count, sent_count, drawn_ids=()):
+    async def close_stream(self, frontend, token_count, sent_count, drawn_ids=(), is_held=False):
         """`frontend` has received `token_count` tokens, whose IDs are 0."""
         harness, digests = self._gateway.harness, b"".join(self.create_attempt(token_count).edge_digests)
         attempts = [AttemptCheckpoint(self.ticket, [0] * token_count, digests)]
         process_id, manifest = self._gateway.writer.process_id, harness.model.manifest
-        checkpoint = Checkpoint(self.request_id, process_id, "requester", manifest, [0], 1000, attempts, sent_count)
+        checkpoint = Checkpoint(
+            self.request_id, process_id, "requester", manifest, [0], 1000, attempts, sent_count, is_held=is_held
+        )
         with (
             mock.patch.object(auditor, "compute_draw", lambda *job: job[-1] in drawn_ids),
             mock.patch.object(auditor, "select_check", lambda is_drawn, *_: Disposition(is_drawn)),
         ):
-            await frontend.closer.close_stream(harness.model, checkpoint)
+            return await frontend.closer.close_stream(harness.model, checkpoint)
 
 
 class Harness:

@@ -65,6 +65,20 @@ async def test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoi
 
 
 @simulate
+async def test_front_end_that_its_scheduler_outlived_lets_the_next_one_close(harness, gateway):
+    later_frontend = await harness.start_gateway("later")
+    earlier_frontend, request = await start_stream(harness, gateway)
+    earlier_close = asyncio.create_task(request.close_stream(earlier_frontend, 15, 15, is_held=True))
+    await asyncio.sleep(3)
+    gateway.kill()
+    await asyncio.sleep(6)  # Its log is adopted meanwhile.
+    record = await request.close_stream(later_frontend, 30, 25, is_held=True)
+    async with asyncio.timeout(2 * LOOKUP_INTERVAL_S):
+        assert (await earlier_close).jobs == record.jobs
+    assert await list_credits(harness, request) == [25] * 4
+
+
+@simulate
 async def test_member_that_skipped_work_after_the_last_record_is_convicted(harness, gateway):
     frontend, request = await start_stream(harness, gateway)
     harness.members[0].is_wrong = True

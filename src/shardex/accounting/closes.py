@@ -7,6 +7,8 @@ Two logs must never pay for the same position, so a request has one writer at a 
   The seal is conditional on FENCE_KEY, which every claim of a log rewrites.
 - A process that claims its log again reads the seals first, and drops those requests' records.
 - A close continues the newest record, which is read after the seal. So a repeated close adds nothing.
+- The first seal wins. A scheduler that outlived a front end's stream may have given it to another front end, which then
+  has more tokens. So such a close lets HANDOVER_DELAY_S pass first.
 
 For example, A is paused with a queued record, and is fenced. B seals the request, and closes it. When A wakes, its
 append fails, and it finds the seal. Had A claimed its log first, B's seal would have failed, and A would pay.
@@ -42,6 +44,7 @@ SEAL_INTERVAL_S = 0.25
 LOOKUP_INTERVAL_S = 6.0
 FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
 RETRY_DELAY_S = 0.5
+HANDOVER_DELAY_S = 5.0  # Longer than a front end takes to notice a silent scheduler.
 MAX_SEAL_COUNT = 400  # Per transaction.
 
 CreateRecord = Callable[[LoggedRequest | None], Awaitable[RequestRecord | None]]
@@ -53,6 +56,10 @@ class Close:
     process_id: bytes  # Of the scheduler that ran the request.
     locator: str
     created_at_s: float
+    is_held: bool = False  # Another front end may attach to the stream.
+    may_be_replaced: bool = False  # It is held, and its scheduler has written since this close began.
+    seal_at_s: float = math.inf  # Of such a close. Finite once the request's process has lost its log.
+    has_other_seal: bool = False
     is_final: bool = False  # The request has a final record.
     may_be_sealed: bool = False
     record: RequestRecord | None = None  # The final one that pays for all that `write_close` was last asked to.
@@ -77,14 +84,25 @@ class Close:
         """Make a lookup due if the request's process may have written its final record."""
         self.head_revision = self.head_revision or head_revision
         if head_revision != self.head_revision:
+            self.may_be_replaced = self.is_held
             self.lookup_at_s = min(self.lookup_at_s, get_monotonic_s() + self.lookup_delay_s)
         if get_monotonic_s() >= self.lookup_at_s:
             self.head_revision, self.lookup_at_s, self.lookup_delay_s = head_revision, math.inf, LOOKUP_INTERVAL_S
             self.is_due.set()
 
+    def observe_lost_log(self) -> bool:
+        """Return whether the request may be sealed now."""
+        self.seal_at_s = min(self.seal_at_s, get_monotonic_s() + HANDOVER_DELAY_S * self.may_be_replaced)
+        return get_monotonic_s() >= self.seal_at_s
+
+    def observe_other_seal(self) -> None:
+        if not self.has_other_seal or get_monotonic_s() >= self.lookup_at_s:
+            self.has_other_seal, self.lookup_at_s = True, get_monotonic_s() + LOOKUP_INTERVAL_S
+            self.is_due.set()
+
 
 class Closes:
-    """A request may have one `Close` in the whole co-op: that of its front end."""
+    """Only one `Close` of a request gets its seal. Any other returns that one's record."""
 
     def __init__(self, store: Store, writer: LedgerWriter, history: History) -> None:
         self._store = store
@@ -95,8 +113,8 @@ class Closes:
     async def run(self) -> NoReturn:
         await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
 
-    def create_close(self, request_id: str, process_id: bytes) -> Close:
-        return Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s())
+    def create_close(self, request_id: str, process_id: bytes, is_held: bool = False) -> Close:
+        return Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s(), is_held)
 
     async def write_close(self, close: Close, create_record: CreateRecord) -> RequestRecord | None:
         """Commit what `create_record` makes of the newest record. Return None if that is nothing, or `close` expires.
@@ -112,7 +130,7 @@ class Closes:
                 close.is_final = previous is not None and not previous.record.is_interim
                 if not (is_sealed or close.is_final):
                     continue
-                if (record := await create_record(previous)) is None:
+                if close.has_other_seal or (record := await create_record(previous)) is None:
                     close.record = previous.record if previous else None
                     return None
                 if is_sealed and get_monotonic_s() < close.expiry_s:
@@ -139,7 +157,7 @@ class Closes:
     async def _find_record(self, close: Close) -> LoggedRequest | None:
         if close.written and close.written[1] == self._writer.rollback_count:
             return close.written[0]
-        if not close.may_be_written:
+        if not (close.may_be_written or close.has_other_seal):
             return await self._history.find_unclosed_request(close.request_id)
         async with self._history.search_slots:
             try:
@@ -163,12 +181,15 @@ class Closes:
         for close in closes:
             head = heads.get(close.writer_id, layout.Head())
             if locator := decode_seal(snapshot, close.request_id):
-                sealed_closes += [close] * (locator.text == close.locator)
-            elif close.is_final or not head.is_active or head.process_id != close.process_id:
-                close.may_be_sealed = True
-                new_closes.append(close)
-            else:
+                if locator.text == close.locator:
+                    sealed_closes.append(close)
+                else:
+                    close.observe_other_seal()
+            elif not close.is_final and head.is_active and head.process_id == close.process_id:
                 close.observe_running_log(layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id))
+            elif close.is_final or close.observe_lost_log():
+                close.may_be_sealed, close.has_other_seal = True, False  # A rollback may have lost the other one.
+                new_closes.append(close)
         puts = {layout.SEAL_PREFIX + close.request_id: encode_seal(close.locator, offset) for close in new_closes}
         conditions = {key: layout.get_revision(snapshot, key) for key in (layout.FENCE_KEY, ROLLBACK_KEY, *puts)}
         if puts and await self._store.transact(conditions, puts):

@@ -3,6 +3,8 @@
 - The continuation is a request of its own, in the next scheduler's log. It starts after the last token that was sent,
   and pays only for later positions. So it need not wait for the close of the earlier part, which pays for the rest.
 - The tokens that were withheld as part of a tool call are discarded, and computed again.
+- It reserves the rest of the earlier part's reservation. If the account lacks that even once the earlier parts are
+  recorded, the output ends with `length`, as at any step that the account cannot pay for.
 - The response keeps its first request ID, which finds every part. It ends once the records of all parts are durable.
 - While this gateway has no lease, the stream pauses, for up to OUTAGE_TIMEOUT_S. A stream that has sent every token
   waits as long for its records, and then ends without its jobs instead of failing.
@@ -16,7 +18,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OutageError, OverloadedError, ShardexError, UnavailableError
+from shardex.errors import InsufficientCreditError, OutageError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
@@ -76,7 +78,14 @@ class ContinuedChoice:
             if result.is_complete:
                 return []
             self._prepare_continuation(result)
-            result = await self._run_next_part(result)
+            try:
+                result = await self._run_next_part(result)
+            except InsufficientCreditError:
+                if self._sink.output.is_in_call or not self._sink.sent_count:
+                    raise
+                await self._sink.output.end_output()
+                self._sink.release_output()
+                return []
         if isinstance(result, ShardexError):
             raise result
         return [result]
@@ -112,10 +121,14 @@ class ContinuedChoice:
             else:
                 if get_monotonic_s() >= deadline_s:
                     break
+                is_recorded = all(each.done() for each in self._choice.part_records)
                 try:
                     return await self._dispatch(self._try_scheduler)
                 except UnavailableError as refusal:
                     error = refusal
+                except InsufficientCreditError:
+                    if is_recorded:  # Otherwise an earlier part may still hold its reservation.
+                        raise
                 if isinstance(error, OverloadedError):
                     delay_s, backoff_s = backoff_s, min(2 * backoff_s, MAX_RETRY_DELAY_S)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))

@@ -171,6 +171,7 @@ class TokenStream:
             attempts,
             sent_count,
             choice.continuation,
+            choice.hold is not None,
         )
 
     def add_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:

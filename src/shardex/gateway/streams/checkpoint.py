@@ -29,6 +29,7 @@ class Checkpoint:
     attempts: list[AttemptCheckpoint]  # Each has a token. A buffered output, which was not sent, has none.
     sent_count: int  # It is final, and includes the tokens of `continuation`.
     continuation: Continuation | None = None
+    is_held: bool = False  # Another front end may attach to the stream.
 
     def list_inputs(self) -> list[list[int]]:
         """Return the token IDs on each attempt's first edge. An attempt may discard tokens of those before it."""

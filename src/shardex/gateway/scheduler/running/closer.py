@@ -46,7 +46,7 @@ class Closer:
 
     async def close_stream(self, model: Model, checkpoint: Checkpoint) -> RequestRecord | None:
         """Return the final record, whichever gateway wrote it, or None if the close has expired."""
-        close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id)
+        close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id, checkpoint.is_held)
         if not checkpoint.attempts:
             return await self._closes.write_close(close, _reverse_charge)
         stream = _LostStream(model, checkpoint, self._writer, self._auditor)

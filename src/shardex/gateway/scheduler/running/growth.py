@@ -116,7 +116,8 @@ class Growth:
 
     def _plan_local_step(self, model: Model, request: GenerationRequest, generated_count: int) -> int:
         is_oversized = functools.partial(self._is_oversized, model, request)
-        max_count = min(request.max_tokens, generated_count + STEP_TOKEN_COUNT)
+        # Steps end at fixed counts, so a continuation needs only the rest of the credit that its stream had reserved.
+        max_count = min(request.max_tokens, (generated_count // STEP_TOKEN_COUNT + 1) * STEP_TOKEN_COUNT)
         if not is_oversized(max_count):
             return max_count
         return generated_count + bisect.bisect_left(range(generated_count + 1, max_count), True, key=is_oversized)
