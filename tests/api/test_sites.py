@@ -69,7 +69,10 @@ async def test_request_for_a_model_at_one_site_is_redirected_to_another(start_si
 
 
 @pytest.mark.parametrize("is_continuation", [False, True])
-async def test_client_moves_if_only_a_scheduler_of_its_own_site_takes_the_stream(start_sites, is_continuation):
+async def test_client_moves_if_only_a_scheduler_of_its_own_site_takes_the_stream(
+    monkeypatch, start_sites, is_continuation
+):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.STABLE_AFTER_S", 0.01)
     first, near, far = await start_sites("aAB")
     near.engine.scripts = [[501, BLOCK, 502]]
     if is_continuation:

@@ -33,6 +33,8 @@ OUTAGE_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.5
 # The delay doubles while the model is full, because the retries of a lost chain's streams can saturate its gateways.
 MAX_RETRY_DELAY_S = 2.0
+# The fault may end the next part too, and nobody continues a stream while its client moves to another front end.
+STABLE_AFTER_S = 5.0
 
 FutureRecord = asyncio.Future[RequestRecord | None]
 Result = RequestRecord | ShardexError
@@ -43,7 +45,7 @@ class ContinuedChoice:
     """`dispatch` tries the model's schedulers, until its argument raises no refusal.
 
     `require_running` raises an error if this gateway is stopping, or no longer trusts the model.
-    `on_start` is called once a scheduler has admitted a part.
+    `on_stable` is called once a part has run for about STABLE_AFTER_S.
     """
 
     def __init__(
@@ -52,9 +54,10 @@ class ContinuedChoice:
         sink: ChoiceSink,
         dispatch: Dispatch,
         require_running: Callable[[], None],
-        on_start: Callable[[SchedulerLink], None] = lambda _: None,
+        on_stable: Callable[[SchedulerLink], None] = lambda _: None,
     ) -> None:
-        self._on_start = on_start
+        self._on_stable = on_stable
+        self._stable_timer: asyncio.TimerHandle | None = None
         self._choice = choice
         self._sink = sink
         self._dispatch = dispatch
@@ -148,12 +151,16 @@ class ContinuedChoice:
             if (sink.output.token_ids, sink.sent_count) == (token_ids, sent_count) and not sink.is_stopped:
                 raise
             return error
+        finally:
+            if self._stable_timer:
+                self._stable_timer.cancel()
 
     def _set_request_id(self, link: SchedulerLink, request_id: str, has_started: bool) -> None:
         if not self._choice.continuation:
             self._choice.request_id = request_id
         if has_started:
-            self._on_start(link)
+            delay_s = STABLE_AFTER_S * random.uniform(1.0, 2.0)
+            self._stable_timer = asyncio.get_running_loop().call_later(delay_s, self._on_stable, link)
 
 
 async def _send_earlier_record(

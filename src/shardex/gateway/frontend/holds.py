@@ -5,7 +5,7 @@
 - The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
-  scheduler's site: with 421 before the first try, or by a closed connection once a later try or a continuation starts.
+  scheduler's site: with 421 before the first try, or by a closed connection after a later try or a continuation.
 """
 
 import asyncio
