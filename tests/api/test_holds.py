@@ -152,6 +152,21 @@ async def test_answer_that_is_not_streamed_is_found_without_an_event_id(gateways
     assert len(scheduler.engine.requests) == choice_count
 
 
+async def test_attached_answer_that_is_not_streamed_starts_again_if_its_scheduler_is_lost(gateways, session):
+    (scheduler, first, second), joiner = gateways, EventJoiner()
+    body = COMPLETION | {"stream": False, "max_tokens": 2, "return_token_ids": True}
+    scheduler.engine.scripts = [[501, BLOCK], [501, 502]]
+    request = asyncio.ensure_future(post_request(session, first, "/v1/completions", body, joiner))
+    await wait_until(lambda: scheduler.engine.requests)
+    request.cancel()
+    joiner.interrupt_response()
+    request = asyncio.ensure_future(post_request(session, second, "/v1/completions", body, joiner))
+    await wait_until(lambda: scheduler.api._scheduler._holds.attached_count)
+    (await wait_for_link(second, scheduler))._channel.close()
+    async with await request as response:
+        assert (await response.json())["choices"][0]["token_ids"] == [501, 502]
+
+
 @contextlib.asynccontextmanager
 async def start_stream(session, gateway, body=COMPLETION):
     """Yield the response once it has a token, and a client that is ready to resume it."""

@@ -47,7 +47,9 @@ async def test_answers_outlive_their_scheduler_unchanged_and_cost_the_same(start
     (directory / "chat_template.jinja").write_text(TEMPLATE)
     options = {"models": (MODEL,), "model_paths": {MODEL: str(directory)}, "node_settings": {"drafting": "off"}}
     behaviors = ((4, "slow_steps:SlowSteps=0.005"),)
-    cluster = await start_cluster(**options, member_count=4, gateway_count=3, site_count=3, drift=0.0, behaviors=behaviors)
+    cluster = await start_cluster(
+        **options, member_count=4, gateway_count=3, site_count=3, drift=0.0, behaviors=behaviors
+    )
     write_cluster_file(cluster_path := tmp_path / "client.json", cluster.description)
     async with (
         start_proxy(cluster_path) as url,
@@ -68,4 +70,7 @@ async def test_answers_outlive_their_scheduler_unchanged_and_cost_the_same(start
         assert all(len(each.shardex.get("jobs", range(8))) in (4, 8) for each in chunks if hasattr(each, "shardex"))
         spent_credit = (await client.get_json("/v1/balance"))["spent_credit"]
         assert spent_credit - initial_credit == sum(credit for _, credit in expected)
-        print([(len(t[0]), t[0][-12:], c) for t, c in expected], [len(each.shardex.get("jobs", ())) for each in chunks if hasattr(each, "shardex")])
+        print(
+            [(len(t[0]), t[0][-12:], c) for t, c in expected],
+            [len(each.shardex.get("jobs", ())) for each in chunks if hasattr(each, "shardex")],
+        )

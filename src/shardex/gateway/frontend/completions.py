@@ -13,6 +13,7 @@ from shardex.errors import (
     ConvictedOutputError,
     InsufficientCreditError,
     InvalidInputError,
+    UnavailableError,
 )
 from shardex.gateway.frontend.access import read_body
 from shardex.gateway.frontend.batch import Batch
@@ -221,8 +222,13 @@ class CompletionRoutes:
                 if held and held.is_resumed:
                     prepared = await prepare_input()
                     await self._holds.find_links(held, manifest, len(prepared.prompts) * (parameters.n or 1))
-                    if held.links:
-                        return await serve(next(iter(held.links.values())))
+                    if link := next(iter(held.links.values()), None):
+                        try:
+                            return await serve(link)
+                        except UnavailableError as error:  # If its scheduler is lost, an unseen answer starts again.
+                            if held.cursor.has_events or (link.is_answering() and not error.is_during_takeover):
+                                raise
+                            held.links.clear()
                 return await self._dispatcher.dispatch_request(
                     manifest, caller.account_id, parameters, serve, bool(held)
                 )
