@@ -224,6 +224,22 @@ async def test_read_leaves_a_slow_node_long_before_its_resend_is_due(shared_etcd
     await store.close()
 
 
+async def test_write_after_a_failed_confirmation_has_a_timeout_for_each_round_trip(shared_etcd_cluster, monkeypatch):
+    """Two round trips exceed one timeout, as on disks that take 500 ms per fsync."""
+    call_node = EtcdStore._call_node
+
+    async def delay_call(*arguments):
+        await asyncio.sleep(0.8)
+        return await call_node(*arguments)
+
+    store = shared_etcd_cluster.open_store(timeout_s=1.5)
+    await store.read()
+    monkeypatch.setattr(EtcdStore, "_call_node", delay_call)
+    store._has_failed_confirmation = True
+    assert await store.transact({}, {"key": b""})
+    await store.close()
+
+
 async def test_watch_of_a_stopped_node_backs_off_and_keeps_reporting_its_failure(monkeypatch):
     monkeypatch.setattr(etcd, "_WATCH_RETRY_DELAY_S", 0)
     channel = mock.Mock()

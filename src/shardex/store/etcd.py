@@ -321,8 +321,8 @@ class EtcdStore:
             response = await self._call_node(index, request, timeout_s)
             return response if isinstance(response, str) else _decode_outcome(response)
 
-        deadline = _Deadline(self._timeout_s)
         while len(outcomes) < len(self._stubs):
+            deadline = _Deadline(self._timeout_s)
             index, outcome = await self._call_any_node(read_outcome, self._confirming_index, deadline)
             self._confirming_index = index
             if outcome in outcomes.values():
