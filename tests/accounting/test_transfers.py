@@ -9,7 +9,6 @@ from shardex.accounting.operations import grant_credit
 from shardex.accounting.transfers import transfer_credit
 from shardex.errors import InsufficientCreditError, TooLargeError, UnavailableError
 from shardex.ledger.accounts import SETTLEMENT_AGE_S
-from shardex.ledger.encoding import encode_value
 from tests.accounting.simulation import run_simulation, simulate
 from tests.ledger.builders import create_job
 
@@ -120,15 +119,6 @@ def test_retry_that_overlaps_its_transfer_returns_the_first_result(tmp_path, mon
         assert await cooperative.get_balance("friend") == 100
 
     run_simulation(run_test, tmp_path, monkeypatch)
-
-
-@simulate
-async def test_id_in_a_list_of_format_version_2_stays_used(cooperative):
-    await grant_credit(cooperative.store, "requester", 100)
-    await cooperative.store.transact({}, {"ledger/transfers/requester": encode_value([["old", "friend", 7, 0.0]])})
-    await transfer_credit(cooperative.store, "requester", "friend", 1, "new")
-    assert await transfer_credit(cooperative.store, "requester", "friend", None, "old") == 7
-    assert await cooperative.get_balance() == 99
 
 
 @simulate

@@ -4,17 +4,21 @@ import asyncio
 import functools
 import json
 import tarfile
+import time
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from shardex.accounting import migration
+from shardex.accounting.allowances import MIN_POOL_WRITER_COUNT
 from shardex.accounting.revisions import pin_revisions
+from shardex.accounting.transfers import transfer_credit
 from shardex.errors import UnavailableError
 from shardex.ledger.encoding import FORMAT_VERSION
 from shardex.store.interface import Export, Selector, split_into_batches
 from shardex.store.sqlite import SqliteStore
+from shardex.tasks import retry_until_available
 from tests.accounting.simulation import run_simulation
 from tests.ledger.builders import create_job
 
@@ -71,3 +75,50 @@ def test_backup_of_an_earlier_ledger_has_no_later_version(tmp_path, name):
     values = dict(pin_revisions(Export(snapshot.revision, iter(snapshot.entries.items()))))
     versions = {entry.value[:1] for entry in snapshot.entries.values()}
     assert {value[:1] for value in values.values()} == versions and FORMAT_VERSION not in versions
+
+
+@pytest.mark.parametrize("name", ["066d9f5", "066d9f5-sqlite"])
+def test_released_account_gets_a_pool_and_can_then_spend_its_whole_balance(tmp_path, monkeypatch, name):
+    snapshot, released_balances = load_fixture(name, tmp_path)
+    (released_credit,) = [each["balance"] for each in released_balances if each["account_id"] == "local"]
+
+    async def run_test(cooperative):
+        cooperative.memory.revision, cooperative.memory.entries = snapshot
+        cooperative.start_coordinator()
+        gateways = [await cooperative.start_gateway(f"new-{index}") for index in range(MIN_POOL_WRITER_COUNT)]
+        await asyncio.sleep(10)
+        await gateways[0].commit_request([create_job("new-member", 10)], "local")
+        await asyncio.sleep(3)
+        for gateway in gateways[1:]:
+            started_at_s = time.time()
+            gateway.writer.release(await gateway.writer.reserve("local", 10))
+            assert time.time() == started_at_s, "the reservation did not come from the pool"
+            await gateway.commit_request([create_job("new-member", 10)], "local")
+        remaining_credit = released_credit - 10 * len(gateways)
+        assert await cooperative.get_balance("local") == remaining_credit
+        await gateways[1].commit_request([create_job("new-member", remaining_credit)], "local")
+        assert await cooperative.get_balance("local") == 0
+
+    monkeypatch.setattr("shardex.ledger.accounts.SETTLEMENT_AGE_S", float("inf"))
+    run_simulation(run_test, tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("name", ["e11171c", "066d9f5"])
+def test_released_transfer_is_not_repeated_during_or_after_the_migration(tmp_path, monkeypatch, name):
+    """The store of e11171c lists an account's transfers in one value."""
+    snapshot, released_balances = load_fixture(name, tmp_path)
+    assert any(key.startswith("ledger/transfers/") for key in snapshot.entries) == (name == "e11171c")
+
+    async def run_test(cooperative):
+        cooperative.memory.revision, cooperative.memory.entries = snapshot
+        cooperative.start_coordinator().store.write_delay_s = 0.2
+        repeat = functools.partial(transfer_credit, cooperative.store, "local", "admin", 700, "released-transfer")
+        assert await retry_until_available(repeat, 0.05) == 700
+        await asyncio.sleep(60)
+        assert await repeat() == 700 and not cooperative.memory.count_keys("ledger/transfers/")
+        for released in released_balances:
+            assert await cooperative.get_balance(released["account_id"]) == released["balance"]
+
+    monkeypatch.setattr("shardex.ledger.accounts.SETTLEMENT_AGE_S", float("inf"))
+    monkeypatch.setattr(migration, "split_into_batches", functools.partial(split_into_batches, max_size_bytes=100))
+    run_simulation(run_test, tmp_path, monkeypatch)

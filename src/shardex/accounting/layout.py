@@ -26,7 +26,6 @@ POOLED_PREFIX = "ledger/pooled/"  # + account ID: the part of its withdrawals th
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
 TRANSFER_PREFIX = "ledger/transfer/"  # + source account ID and transfer ID: Transfer. Never deleted.
 TRANSFER_USAGE_PREFIX = "ledger/transfer-usage/"  # + source account ID: TransferUsage.
-TRANSFERS_PREFIX = "ledger/transfers/"  # + source account ID: a list of Transfer from format version 2. Only read.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a job that format version 1 refunded.
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
 MIGRATED_KEY = "ledger/migrated"  # Its version is that of every value but batches; see `migration`.

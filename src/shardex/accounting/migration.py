@@ -4,6 +4,7 @@ Other code waits while a value that it reads has an earlier version. Batches kee
 
 - From versions 2 and 3, a head loses two fields, and every other value only gets the new version byte. A row of such a
   checkpoint holds its allowances or closed settlement batches itself, which is valid; the next checkpoint moves them.
+- The lists of transfers of version 2 become one value per transfer. That is first, so no transfer can be repeated.
 - From version 1, the checkpoint is converted too, and the payer index is completed.
 """
 
@@ -21,6 +22,7 @@ from shardex.accounting.history import History
 from shardex.accounting.log import get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import encode_payments
 from shardex.accounting.revisions import unstamp_entry
+from shardex.accounting.transfers import Transfer, get_record_key
 from shardex.errors import UnavailableError, VerificationError
 from shardex.ledger.accounts import Account, Member, SettlementBatch
 from shardex.ledger.batch import CheckCounts, get_job_check_id
@@ -47,7 +49,6 @@ _OTHER_PREFIXES = (  # Of every value but the checkpoint and the stamped ones.
     layout.GRANT_PREFIX,
     layout.TRANSFER_PREFIX,
     layout.TRANSFER_USAGE_PREFIX,
-    layout.TRANSFERS_PREFIX,
     layout.REVISION_OFFSET_KEY,
     layout.SUBSIDIZED_PREFIX,
     layout.PAYMENTS_PREFIX,
@@ -56,6 +57,7 @@ _OTHER_PREFIXES = (  # Of every value but the checkpoint and the stamped ones.
     layout.CATALOG_PREFIX,
 )
 _OBSOLETE_PREFIX = "ledger/lift/"
+_TRANSFER_LISTS_PREFIX = "ledger/transfers/"  # + source account ID: a list of Transfer, which only version 2 wrote.
 
 
 class _Summary(Struct, array_like=True):
@@ -101,6 +103,7 @@ async def migrate_ledger(store: Store, history: History) -> None:
     if _is_migrated(await store.read(Selector(layout.MIGRATED_KEY))):
         return
     await require_supported_format(store)
+    await _split_transfer_lists(store)
     selectors = [Selector(prefix, is_prefix=True) for prefix in (*_OTHER_PREFIXES, _OBSOLETE_PREFIX)]
     stored = await store.read(Selector(layout.MIGRATED_KEY), *CHECKPOINT_SELECTORS, *selectors)
     if _is_migrated(stored):
@@ -117,6 +120,18 @@ async def migrate_ledger(store: Store, history: History) -> None:
     await _write_values(store, stored, puts, [key for key in values if key.startswith(_OBSOLETE_PREFIX)])
     if values:
         logger.info("migrated the ledger to format version=%d", FORMAT_VERSION[0])
+
+
+async def _split_transfer_lists(store: Store) -> None:
+    for key, entry in (await store.read(Selector(_TRANSFER_LISTS_PREFIX, is_prefix=True))).entries.items():
+        source_id = key.removeprefix(_TRANSFER_LISTS_PREFIX)
+        transfers = decode_value(set_current_version(entry.value), list[Transfer])
+        values = {
+            get_record_key(source_id, each.transfer_id): encode_value(each) for each in transfers if each.transfer_id
+        }
+        for puts in split_into_batches(values):
+            await store.transact({}, puts)
+        await store.transact({}, {}, [key])
 
 
 def _is_migrated(snapshot: Snapshot) -> bool:

@@ -54,13 +54,13 @@ async def transfer_credit(
         layout.TRANSFER_USAGE_PREFIX + source_id,
         layout.GRANTED_PREFIX + source_id,
         layout.GRANTED_PREFIX + destination_id,
-        *_list_record_keys(source_id, transfer_id),
+        *([get_record_key(source_id, transfer_id)] if transfer_id else []),
     )
     for _ in range(MAX_GRANT_ATTEMPT_COUNT):
         # In this order, funds that a concurrent call with `transfer_id` has reduced imply that its record is found.
         funds = (await read_funds(store, [source_id]))[source_id]
         snapshot = await store.read(*map(Selector, keys))
-        if previous := _find_transfer(snapshot, source_id, transfer_id):
+        if previous := _find_transfer(snapshot):
             if previous.destination_id != destination_id or credit not in (None, previous.credit):
                 raise InvalidInputError(f"transfer_id={transfer_id} was already used for {previous}")
             return previous.credit
@@ -95,7 +95,7 @@ async def transfer_credit(
             },
         }
         if transfer_id:
-            values[_get_record_key(source_id, transfer_id)] = Transfer(
+            values[get_record_key(source_id, transfer_id)] = Transfer(
                 transfer_id, destination_id, moved_credit, time.time()
             )
         conditions = {key: layout.get_revision(snapshot, key) for key in keys} | funds.partition_revisions
@@ -105,22 +105,13 @@ async def transfer_credit(
 
 
 async def has_transfer(store: Store, source_id: str, transfer_id: str) -> bool:
-    snapshot = await store.read(*map(Selector, _list_record_keys(source_id, transfer_id)))
-    return _find_transfer(snapshot, source_id, transfer_id) is not None
+    return _find_transfer(await store.read(Selector(get_record_key(source_id, transfer_id)))) is not None
 
 
-def _get_record_key(source_id: str, transfer_id: str) -> str:
+def get_record_key(source_id: str, transfer_id: str) -> str:
     validate_id("transfer_id", transfer_id)
     return f"{layout.TRANSFER_PREFIX}{source_id}/{transfer_id}"
 
 
-def _list_record_keys(source_id: str, transfer_id: str | None) -> list[str]:
-    return [_get_record_key(source_id, transfer_id), layout.TRANSFERS_PREFIX + source_id] if transfer_id else []
-
-
-def _find_transfer(snapshot: Snapshot, source_id: str, transfer_id: str | None) -> Transfer | None:
-    transfers = [
-        *layout.decode_entries(snapshot, layout.TRANSFER_PREFIX, Transfer).values(),
-        *layout.decode_entry(snapshot, layout.TRANSFERS_PREFIX + source_id, list[Transfer]),
-    ]
-    return next((each for each in transfers if each.transfer_id == transfer_id), None)
+def _find_transfer(snapshot: Snapshot) -> Transfer | None:
+    return next(iter(layout.decode_entries(snapshot, layout.TRANSFER_PREFIX, Transfer).values()), None)
