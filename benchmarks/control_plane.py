@@ -32,6 +32,7 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.node.loading import read_file
 from shardex.node.runtime import open_node
 from shardex.registry.access import create_invitation_secrets
+from shardex.tasks import run_together
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
@@ -59,18 +60,14 @@ class Benchmark:
             await asyncio.sleep(STEADY_DURATION_S)
 
     async def run_demand(self):
-        """Demand has a Zipf distribution, and another model leads every 15 s, so members move."""
-        registry = self._cluster.registry
-        manifest_ids = [manifest.manifest_id for manifest in registry.list_current_manifests()]
         async with self._measure_costs("changing demand"):
-            for _ in range(4):
-                manifest_ids.insert(0, manifest_ids.pop())
-                demand = {each: 100 * self._member_count / rank for rank, each in enumerate(manifest_ids, 1)}
-                await registry.report_demand("benchmark", demand, [])
-                await asyncio.sleep(15)
+            await run_together(self._change_demand(), asyncio.sleep(60))
 
     async def run_ledger(self):
-        await measure_ledger(self._cluster.operator, self._cluster.registry.store, self._options, self._measure_costs)
+        measuring = measure_ledger(
+            self._cluster.operator, self._cluster.registry.store, self._options, self._measure_costs
+        )
+        await run_together(self._change_demand(), measuring)
 
     async def run_queries(self):
         """The slowest /healthz during a query shows how long the query stalls the gateway's streams."""
@@ -123,6 +120,16 @@ class Benchmark:
                 if record["level"] != "info" or "runs placement" in record["message"]:
                     messages[re.sub(r"[0-9a-f]*[0-9][0-9a-f]*", "N", record["message"])[:80]] += 1
         print(f"  logged: {messages.most_common(4)}")
+
+    async def _change_demand(self):
+        """Demand has a Zipf distribution, and another model leads every 15 s, so members move."""
+        registry = self._cluster.registry
+        manifest_ids = [manifest.manifest_id for manifest in registry.list_current_manifests()]
+        while True:
+            manifest_ids.insert(0, manifest_ids.pop())
+            demand = {each: 100 * self._member_count / rank for rank, each in enumerate(manifest_ids, 1)}
+            await registry.report_demand("benchmark", demand, [])
+            await asyncio.sleep(15)
 
     def _get_total(self, name):
         return sum(array[COUNTER_NAMES.index(name)] for array in self._arrays)

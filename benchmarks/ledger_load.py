@@ -107,3 +107,4 @@ async def measure_ledger(operator, store, options, measure_costs):
         state.members[each].pending_credit + state.accounts[each].settled_credit for each in population.member_ids
     )
     assert sum(earned) == sum(credits)
+    print(f"  the members have the acknowledged credit of {sum(credits):,}")
