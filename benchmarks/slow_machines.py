@@ -2,7 +2,7 @@
 
 Example: python -m benchmarks.slow_machines calm tenants kill pause slow stall
 
-Each seed is one model of six blocks, with the `full` workload and 40 ms round trips. One scheduler has all of its
+Each seed is one model, with the `full` workload and 40 ms round trips. One scheduler has all of its
 partitions under different names, and they are chosen as a front end chooses schedulers. A machine whose
 other tenants take a share `s` of its time computes `1 - s` times as fast, and wakes a member after `2 ms + 0.2 s x s^2`
 on average, which is fitted to journal/slow-machines.md.
@@ -63,7 +63,7 @@ from tests.accounting.simulation import VirtualLoop
 
 DEADLINES = Deadlines()
 MACHINE_COUNT = 13
-SIX_BLOCK_STANDIN_INDEX = 2
+MIN_BLOCK_COUNT = 4  # That of stand-in 0.
 WARM_UP_S = 60.0
 MEAN_BURST_DURATION_S = 15.0
 PROMPT_PASS_ROW_COUNT = 512
@@ -481,9 +481,9 @@ class World:
         return counts, self.token_intervals_s
 
 
-def run_seed(layout, options, scenario, seed):
+def run_seed(content, options, scenario, seed):
     async def run_world():
-        SimulatedAttempt.world = world = World(layout, options, Path(directory))
+        SimulatedAttempt.world = world = World(ChainLayout(content), options, Path(directory))
         return await world.run_scenario(scenario, seed)
 
     random.seed(seed)
@@ -513,6 +513,7 @@ def main():
     parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall", "surge"])
     parser.add_argument("--rate", type=float, default=2.0, help="Requests/s per chain; 2 is the co-op's target.")
     parser.add_argument("--surge-rate", type=float, default=30.0, help="That of a new leader at 2,000 requests/s.")
+    parser.add_argument("--block-count", type=int, default=6, choices=range(4, 9))
     parser.add_argument("--chain-count", type=int, default=1, help="Per partition.")
     parser.add_argument("--partition-count", type=int, default=6)
     parser.add_argument("--standby-count", type=int, default=1, help="Per block of a partition.")
@@ -530,12 +531,12 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        write_standin(Path(directory), "tiny", SIX_BLOCK_STANDIN_INDEX)
-        layout = ChainLayout(pack_model(Path(directory), "standin", Identity.generate()).manifest.content)
+        write_standin(Path(directory), "tiny", options.block_count - MIN_BLOCK_COUNT)
+        content = pack_model(Path(directory), "standin", Identity.generate()).manifest.content
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     with multiprocessing.Pool(8, maxtasksperchild=1) as pool:
         for scenario in options.scenarios:
-            results = pool.starmap(run_seed, [(layout, options, scenario, seed) for seed in seeds], 1)
+            results = pool.starmap(run_seed, [(content, options, scenario, seed) for seed in seeds], 1)
             print(f"{scenario}: {format_results(results)}", flush=True)
 
 

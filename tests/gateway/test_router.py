@@ -57,15 +57,13 @@ def select_route(router, previous_members=(), job=JOB):
     return router.create_route("model", router.select_members(job, previous_members), False, job.is_compute_bound)
 
 
-def count_routes(router, layout, job_count, prompt_token_count=24, is_waiting=False, planner=None, can_add_chain=False):
+def count_routes(router, layout, job_count, prompt_token_count=24, is_waiting=False, planner=None, prompt_s=0.0):
     """Start jobs that never end. Return the number on each route."""
     counts, planner = collections.Counter(), planner or Planner(Deadlines())
     for _ in range(job_count):
         job = planner.create_reservation("model", layout, "account", prompt_token_count, 0, 100, 0.0)
         members = router.select_members(
-            RoutedJob(
-                "model", job.sizes, False, lambda each, job=job: planner.rate_route(job, each, 0.0), can_add_chain
-            )
+            RoutedJob("model", job.sizes, False, lambda each, job=job: planner.rate_route(job, each, 0.0), prompt_s)
         )
         planner.start_attempt(job, members, 0.0)
         if not is_waiting:
@@ -268,14 +266,12 @@ def add_standbys(directory, block_indexes):
     return standbys
 
 
-@pytest.mark.parametrize(("job_count", "can_add_chain", "chain_count"), [(10, True, 1), (90, True, 2), (90, False, 1)])
-def test_standbys_share_a_backlog_of_prompts_over_links_that_were_opened_ahead(
-    model, job_count, can_add_chain, chain_count
-):
+@pytest.mark.parametrize(("job_count", "prompt_s", "chain_count"), [(10, 0.02, 1), (90, 0.02, 2), (90, 0.0, 1)])
+def test_standbys_share_a_backlog_of_prompts_over_links_that_were_opened_ahead(model, job_count, prompt_s, chain_count):
     router, directory = create_router(1)
     standbys = add_standbys(directory, range(BLOCK_COUNT))
     router.maintain_chains({"model": BLOCK_COUNT}, {})
-    counts = count_routes(router, model.layout, job_count, 1500, is_waiting=True, can_add_chain=can_add_chain)
+    counts = count_routes(router, model.layout, job_count, 1500, is_waiting=True, prompt_s=prompt_s)
     assert list(counts)[1:] == [tuple(standbys)] * (chain_count - 1)
     assert min(counts.values()) > job_count / 4
     assert not any(router.create_route("model", standbys, False, False).relayed_edges[1:-1])
@@ -284,9 +280,9 @@ def test_standbys_share_a_backlog_of_prompts_over_links_that_were_opened_ahead(
 def test_standby_chain_has_the_holder_of_a_block_without_a_standby_and_no_member_that_unloaded_its_block():
     router, directory = create_router(1)
     holders, standbys = list(directory.members.values()), add_standbys(directory, [0, 2, 3])
-    job = JOB._replace(rate_route=lambda each: RouteRating(0.9 if each == holders else 0.5, 1.0), can_add_chain=True)
+    job = JOB._replace(rate_route=lambda each: RouteRating(0.9 if each == holders else 0.5, 1.0), prompt_s=0.05)
     router.maintain_chains({"model": BLOCK_COUNT}, {})
-    assert router.select_members(job) == [standbys[0], holders[1], *standbys[1:]]
+    assert [router.select_members(job) for _ in range(10)][-1] == [standbys[0], holders[1], *standbys[1:]]
     standbys[0].usable_blocks = set()
     assert router.select_members(job) == holders
 
@@ -302,9 +298,11 @@ def test_standbys_take_jobs_only_while_they_have_room_and_until_the_surge_has_pa
         def rate_route(members):
             return RouteRating(standby_utilization if members == standbys else holder_utilization, 1.0)
 
-        return router.select_members(JOB._replace(rate_route=rate_route, can_add_chain=True)) == standbys
+        return router.select_members(JOB._replace(rate_route=rate_route, prompt_s=1.0)) == standbys
 
-    assert not any([is_shared(0.7, 0.1), is_shared(0.85, 0.75), is_shared(1.2, 0.9)])
-    assert [is_shared(0.85, 0.5), is_shared(0.6, 0.5), is_shared(0.5, 0.6)] == [True, True, False]
-    clock.now_s += MIN_STANDBY_DURATION_S
-    assert not is_shared(0.6, 0.5)
+    for clock.now_s in range(1000, 1010):  # A delayed chain, and one long prompt per second.
+        assert not is_shared(0.95, 0.1)
+    assert [is_shared(0.95, 0.1) for _ in range(6)][-1]
+    assert [is_shared(0.6, 0.5), is_shared(0.5, 0.6), is_shared(1.2, 0.9)] == [True, False, False]
+    clock.now_s += 2
+    assert not is_shared(0.95, 0.1)

@@ -4,12 +4,13 @@
 - Jobs fill one chain before the next, so that they share frames. The chain that is filled first rotates.
 - A job leaves its chain only at a block whose member cannot take it, and a failover keeps its healthy members.
 - Jobs that had to use a standby keep new ones with them for a while, although its block's holder has recovered.
-- While every chain is near a deadline, as in a surge, the standbys form one more. Placement takes seconds to add any.
+- In a surge of requests, the standbys form one more chain. Placement takes seconds to add any.
 - Where computation outweighs a hop, a faster member gains more than a larger batch, so each is drawn by its speed.
 """
 
 import functools
 import itertools
+import math
 import operator
 import random
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -33,9 +34,12 @@ MAX_ROTATION_DURATION_S = 480.0  # In this time, each of a model's chains has a 
 # A return to the holder adds a route, whose frames cost the same however few streams it has.
 MIN_STANDBY_DURATION_S = 20.0
 _RELAYED_EDGE_COST = 4  # A direct edge between regions costs 1, so no exchange gives up a direct edge for distance.
-# Above this utilization, holders share their jobs with standbys. Those take none above it, for their own models' sake.
-SURGE_UTILIZATION = 0.8
-MIN_STANDBY_GAIN = 0.15  # Of utilization, to open their route. A long prompt alone gains less.
+# A model surges while its new prompts need this share of each chain's time. A chain that is merely delayed gets no
+# standbys: their machines are as busy, and their frames would add to that.
+SURGE_PROMPT_LOAD = 0.25
+SURGE_MEMORY_S = 1.0  # The time constant of that share, and how long a surge outlasts it.
+MAX_STANDBY_UTILIZATION = 0.8  # The rest is for their own models.
+_MAX_COUNTED_PROMPT_S = 0.05  # A few long prompts are no surge.
 
 _MemberFilter = Callable[[MemberState], bool]
 _Chain = list[MemberState | None]  # By block index; None if the block has no healthy holder.
@@ -57,7 +61,7 @@ class RoutedJob(NamedTuple):
     sizes: Sequence[JobSize]  # By block index. Members whose limits are lower are skipped.
     is_compute_bound: bool = False
     rate_route: Callable[[Sequence[MemberState]], RouteRating] = lambda _: RouteRating(0.0, 0.0)
-    can_add_chain: bool = False  # False while all members are delayed, which another route's frames would worsen.
+    prompt_s: float = 0.0  # Of each member's time. With 0, the job neither counts toward a surge nor goes to standbys.
 
 
 class _ModelChains:
@@ -78,6 +82,14 @@ class _ModelChains:
         self.detour_started_at_s = 0.0
         self.standby_chain: _Chain = []
         self.surge_until_s = 0.0  # Until then, `standby_chain` gets the jobs for which it is the better route.
+        self._prompt_load = self._prompted_at_s = 0.0
+
+    def record_prompt(self, prompt_s: float, now_s: float) -> None:
+        self._prompt_load *= math.exp((self._prompted_at_s - now_s) / SURGE_MEMORY_S)
+        self._prompt_load += min(prompt_s, _MAX_COUNTED_PROMPT_S) / SURGE_MEMORY_S
+        self._prompted_at_s = now_s
+        if self._prompt_load > SURGE_PROMPT_LOAD * len(self.chains):
+            self.surge_until_s = now_s + SURGE_MEMORY_S
 
 
 class Router:
@@ -151,15 +163,15 @@ class Router:
         model = self._models[job.manifest_id]
         if not (is_retry or job.is_compute_bound) and self._can_keep_detour(job, model):
             return model.detour
+        model.record_prompt(job.prompt_s, self._now_s)
         candidates = []
         for members in self._list_candidates(job, chains):
             utilization, fill = job.rate_route(members)
             if utilization < 1 and (fill < 1 or job.is_compute_bound):
-                return members
+                return self._share_with_standbys(job, model, members)
             candidates.append((max(1.0, utilization), utilization >= 1, fill, members))
         if candidates:
-            members = min(candidates, key=lambda each: each[:3])[3]
-            return self._share_with_standbys(job, model, members) if job.can_add_chain else members
+            return self._share_with_standbys(job, model, min(candidates, key=lambda each: each[:3])[3])
         members = self._compose_route(job, chains, ())
         if members != model.detour:
             model.detour, model.detour_started_at_s = members, self._now_s
@@ -201,17 +213,13 @@ class Router:
         model.standby_chain = chain
 
     def _share_with_standbys(self, job: RoutedJob, model: _ModelChains, chain: list[MemberState]) -> list[MemberState]:
-        """Return `chain`, or the standbys' if that is better."""
-        utilization, is_surging = job.rate_route(chain).utilization, self._now_s < model.surge_until_s
-        if utilization < SURGE_UTILIZATION and not is_surging:
+        """Return `chain`, or in a surge the standbys' if that is better."""
+        if not job.prompt_s or self._now_s >= model.surge_until_s:
             return chain
         members = [each for each in model.standby_chain if each]
-        max_utilization = min(SURGE_UTILIZATION, utilization - (0.0 if is_surging else MIN_STANDBY_GAIN))
-        if not self._can_take_job(job, members) or job.rate_route(members).utilization >= max_utilization:
-            return chain
-        if utilization >= SURGE_UTILIZATION:
-            model.surge_until_s = self._now_s + MIN_STANDBY_DURATION_S
-        return members
+        max_utilization = min(MAX_STANDBY_UTILIZATION, job.rate_route(chain).utilization)
+        is_better = self._can_take_job(job, members) and job.rate_route(members).utilization < max_utilization
+        return members if is_better else chain
 
     def _can_take_job(self, job: RoutedJob, members: list[MemberState]) -> bool:
         return len(members) == len(job.sizes) and all(

@@ -249,7 +249,8 @@ class Chains:
         planner, is_compute_bound = self.admission.planner, job.costs.is_compute_bound
         rate_route = functools.partial(planner.rate_route, job, now_s=get_monotonic_s())
         can_add_chain = planner.pressure < MAX_SPREADING_PRESSURE and not is_compute_bound
-        return RoutedJob(job.manifest_id, job.sizes, is_compute_bound, rate_route, can_add_chain)
+        prompt_s = job.prompt.hop_s if job.prompt and can_add_chain else 0.0
+        return RoutedJob(job.manifest_id, job.sizes, is_compute_bound, rate_route, prompt_s)
 
     def _start_attempt(
         self,
