@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Ledger format 4, and a settler that writes only what changed](ledger-format-4.md)
 - [Pools, and fewer records](ledger-pools.md)
 - [Each gateway reads only what it owns](ledger-polls.md)
+- [Adopting the logs of a lost site](adoption-at-scale.md)
 - [The control plane with 200 gateways](control-plane-at-scale.md)
 - [Settlement in a child process](settler-process.md), partly superseded by [ledger-format-4](ledger-format-4.md)
 - [Refunds without the archive](refunds.md)

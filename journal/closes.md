@@ -71,7 +71,7 @@ recomputation caused that is not known.
 
 ## Ten thousand closes at once
 
-Each close searched its scheduler's log from the request's start, and the archive for every segment since. `python -m benchmarks.ledger_traffic --gateways 200 --lost-gateways 24` crashes
+Each close searched its scheduler's log from the request's start, and the archive for every segment since. `benchmarks.ledger_traffic --gateways 200 --lost-gateways 24`, now `benchmarks.ledger_recovery`, crashes
 24 gateways at 2,000 requests/s on a virtual clock, which has no limit on CPU or bandwidth. Each column is one run, and includes the other gateways' ordinary traffic. It omits the closes' draws, standings and claims.
 
 | | A search per close | The adopter's index |
