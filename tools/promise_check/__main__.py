@@ -12,11 +12,16 @@ from pathlib import Path
 from promise_check.attacks import ATTACK_NAMES, run_attack, run_full_verification
 from promise_check.audits import run_disputes, run_lost_gateway, run_many_models, run_sleepers, run_withheld_answers
 from promise_check.compound import run_compound_faults
+from promise_check.continuations import run_continuations
 from promise_check.control_plane import run_service_revocation, run_settler_faults, run_store_leader_loss
 from promise_check.delivery import run_slow_clients
 from promise_check.faults import run_faults
 from promise_check.interface import run_interface, run_long_prompts, run_malformed_http
+from promise_check.leases import run_signed_leases
+from promise_check.network import enter_namespace
 from promise_check.report import Report
+from promise_check.sites import run_sites
+from promise_check.spares import run_spare_replicas
 from promise_check.takeovers import run_takeovers
 from promise_check.transfer import run_interrupted_transfers
 
@@ -46,7 +51,12 @@ SCENARIOS = {
     "slow-clients": run_slow_clients,
     "takeovers": run_takeovers,
     "compound-faults": run_compound_faults,
+    "continuations": run_continuations,
+    "spare-replicas": run_spare_replicas,
+    "sites": run_sites,
+    "signed-leases": run_signed_leases,
 }
+NETWORK_SCENARIO_NAMES = {"sites", "signed-leases"}
 CONCURRENT_SCENARIO_COUNT = 3
 
 
@@ -71,8 +81,11 @@ def main() -> int:
     parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="Repeatable. Default: all.")
     parser.add_argument("--seed", type=int, default=0, help="Selects the requests and the order of the faults.")
     arguments = parser.parse_args()
+    names = arguments.scenario or list(SCENARIOS)
+    if NETWORK_SCENARIO_NAMES.intersection(names):
+        enter_namespace()
     output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
-    reports = asyncio.run(run_scenarios(arguments.scenario or list(SCENARIOS), output_directory, arguments.seed))
+    reports = asyncio.run(run_scenarios(names, output_directory, arguments.seed))
     for report in reports:
         report.print_line(f"{report.check_count} checks, {report.failure_count} failed")
     if any(report.failure_count for report in reports):

@@ -1,17 +1,21 @@
 """Checks the members' own logs of their jobs (`plugins.AttemptLogger`) against the seeds and the ledger."""
 
+import asyncio
 import collections
+import contextlib
 import dataclasses
 import itertools
 import json
 import math
+import time
 from collections.abc import Container, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import aiohttp
 from blake3 import blake3
 
-from promise_check.client import Exchange
+from promise_check.client import Client, Exchange
 from promise_check.coop import Json
 from promise_check.plugins import LOG_INTERVAL_S, PROMPT_KEY_TOKEN_COUNT
 from promise_check.report import Report
@@ -62,6 +66,22 @@ def is_drawn(seed: str, ticket_id: str, block_index: int, member_id: str) -> boo
     return int.from_bytes(blake3(message, key=bytes.fromhex(seed)).digest(6)) < REPLICA_RATE * 2**48
 
 
+async def watch_epochs(client: Client, epochs: dict[str, Epoch]) -> None:
+    """Until cancelled, record in `epochs` when each seed becomes public."""
+
+    async def watch_gateway(index: int) -> None:
+        while True:
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with asyncio.timeout(2):
+                    for row in (await client.get_json("/v1/audits/epochs", index)).get("data", []):
+                        epoch = epochs.setdefault(row["seed_digest"][:16], Epoch(index, time.monotonic()))
+                        if row.get("seed") and not epoch.seed:
+                            epoch.seed, epoch.revealed_at_s = row["seed"], time.monotonic()
+            await asyncio.sleep(1)
+
+    await asyncio.gather(*map(watch_gateway, range(len(client.coop.list_nodes("gateway")))))
+
+
 class Attempts:
     """`epochs` is by epoch ID, which is the prefix of a ticket's ID."""
 
@@ -89,6 +109,11 @@ class Attempts:
 
     def get_scheduler_index(self, attempt: Attempt) -> int:
         return self._epochs[attempt.epoch_id].gateway_index
+
+    def may_have_scheduled(self, exchange: Exchange, gateway_index: int | None) -> bool:
+        """Without the members' logs, any gateway may have been its scheduler."""
+        indices = set(map(self.get_scheduler_index, self.list_attempts(exchange)))
+        return gateway_index in indices or not indices
 
     def check_seeds(self, report: Report) -> None:
         report.check_violations(

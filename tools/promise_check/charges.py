@@ -4,7 +4,7 @@ import collections
 from collections.abc import Sequence
 
 from promise_check.attempts import Attempts, Outage
-from promise_check.client import Client, Exchange
+from promise_check.client import PROXY_INDEX, Client, Exchange
 from promise_check.coop import Json
 from promise_check.report import Report
 
@@ -14,27 +14,32 @@ CLOSE_DELAY_S = 30  # A front end may wait 20 s for the scheduler's record.
 MAX_UNREAD_TOKEN_COUNT = 64  # Written to a connection that its client then closed.
 
 
-def count_paid_tokens(exchange: Exchange, record: Json) -> list[int]:
-    """Return the number of output tokens that each block was paid for."""
+def _sum_block_credits(record: Json) -> list[int]:
+    """Return the number of positions that each block was paid for."""
     credits = collections.Counter[int]()
     for job in record.get("jobs", []):
         credits[job["block_index"]] += job["credit"]
-    return [credit and credit - len(exchange.body["prompt"]) + 1 for credit in credits.values()] or [0]
+    return list(credits.values()) or [0]
 
 
-def find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> set[int]:
+def excuse_tokens(streams: Sequence[Exchange], attempts: Attempts, outages: Sequence[Outage]) -> None:
+    for stream in streams:
+        indices = _find_excused_tokens(stream, attempts, outages)
+        stream.excused_token_count, stream.is_prompt_excused = len(indices), 0 in indices
+
+
+def _find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> set[int]:
     """Return the indices of the tokens that may be unpaid: `gateway-crash-mid-stream` in the README's known issues."""
-    schedulers = {attempts.get_scheduler_index(each) for each in attempts.list_attempts(exchange)}
     excused_indices: set[int] = set()
     for connection in exchange.connections:
         for crash in outages:
             period_s = connection.started_at_s, connection.ended_at_s + CLOSE_DELAY_S
-            if not (crash.is_crash and crash.gateway_index == connection.gateway_index and crash.overlaps(*period_s)):
+            is_frontend = connection.gateway_index in (crash.gateway_index, PROXY_INDEX)
+            if not (crash.is_crash and is_frontend and crash.overlaps(*period_s)):
                 continue
             period_s = crash.started_at_s - CLOSE_DELAY_S, crash.started_at_s + CLOSE_DELAY_S
             nearby = [each for each in outages if each.overlaps(*period_s)]
-            # Without the members' logs, any gateway may have been its scheduler.
-            if any(each.gateway_index in schedulers or not schedulers for each in nearby):
+            if any(attempts.may_have_scheduled(exchange, each.gateway_index) for each in nearby):
                 start_s = min(each.started_at_s for each in nearby) - RECORD_INTERVAL_S
             elif exchange.is_complete:
                 continue
@@ -50,11 +55,12 @@ def check_stream_charges(
 ) -> None:
     free, unsent, unpaid_count = [], [], 0
     for stream in streams:
-        counts, received_count = count_paid_tokens(stream, records.get(stream.request_id, {})), len(stream.token_ids)
+        credits, received_count = _sum_block_credits(records.get(stream.request_id, {})), len(stream.token_ids)
+        counts = [credit and credit - len(stream.body["prompt"]) + 1 for credit in credits]
         unpaid_count += max(0, received_count - max(0, min(counts)))
         # An excused first token excuses the prompt, also if a continuation has paid for later tokens.
-        prompt_count = (len(stream.body["prompt"]) - 1) * stream.is_prompt_excused
-        if min(counts) < received_count - stream.excused_token_count - prompt_count:
+        prompt_count = (len(stream.body["prompt"]) - 1) * (received_count > 0 and not stream.is_prompt_excused)
+        if min(credits) < prompt_count + received_count - stream.excused_token_count:
             free.append((stream.request_id, received_count, counts))
         # A woken front end writes its whole backlog at once, and a client may disconnect in the middle of that.
         has_backlog = stream.client_fault == "DISCONNECT" and any(

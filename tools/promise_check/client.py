@@ -7,6 +7,7 @@ import json
 import random
 import time
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -15,6 +16,7 @@ from promise_check.coop import Coop, Json
 
 REQUEST_TIMEOUT_S = 90
 VOCABULARY_SIZE = 1024
+PROXY_INDEX = -1  # The gateway index of `shardex proxy`.
 
 
 @dataclasses.dataclass(eq=False)
@@ -95,6 +97,7 @@ class Client:
         self.coop = coop
         self.http_version = http_version
         self.timeout_s = timeout_s
+        self.proxy_url = ""
         self.block_counts: dict[str, int] = {}  # By model name, including revoked models.
         self.exchanges: list[Exchange] = []
 
@@ -118,7 +121,7 @@ class Client:
         **options: Any,
     ) -> Any:
         headers = {"Authorization": f"Bearer {key or self.coop.description['api_key']}", **(headers or {})}
-        url = self.coop.description["api_urls"][gateway_index] + path
+        url = [*self.coop.description["api_urls"], self.proxy_url][gateway_index] + path
         return self.session.request(method, url, headers=headers, **options)
 
     async def get_json(self, path: str, gateway_index: int = 0, key: str = "") -> Json:
@@ -129,14 +132,15 @@ class Client:
         return {member["id"]: member for member in (await self.get_json("/v1/members", gateway_index))["data"]}
 
     async def send_completion(
-        self, body: Json, gateway_index: int = 0, disconnect_after: int = 0, api_key: str = ""
+        self, body: Json, gateway_index: int = 0, disconnect_after: int = 0, api_key: str = "", timeout_s: float = 0
     ) -> Exchange:
         """Record one exchange. A positive `disconnect_after` closes a stream after that many tokens."""
         exchange = Exchange(body, gateway_index, time.monotonic(), api_key=api_key)
         self.exchanges.append(exchange)
         path = "/v1/chat/completions" if "messages" in body else "/v1/completions"
+        timeout = aiohttp.ClientTimeout(timeout_s or self.timeout_s)
         try:
-            async with self.send_request("POST", path, gateway_index, api_key, json=body) as response:
+            async with self.send_request("POST", path, gateway_index, api_key, json=body, timeout=timeout) as response:
                 exchange.status, exchange.request_id = response.status, response.headers.get("X-Request-Id", "")
                 exchange.connections += [Connection(gateway_index, exchange.started_at_s)] * (response.status == 200)
                 if response.content_type == "text/event-stream":
@@ -148,6 +152,8 @@ class Client:
         exchange.ended_at_s = time.monotonic()
         for connection in exchange.connections:
             connection.ended_at_s = exchange.ended_at_s
+        if gateway_index == PROXY_INDEX:  # Its earlier connections may have been sent tokens that it did not read.
+            exchange.may_omit_jobs, exchange.has_error_response, exchange.has_read_to_end = True, False, False
         return exchange
 
     async def send_load(
@@ -172,6 +178,10 @@ class Client:
         finally:
             stopped.set()
             await load
+
+    def write_history(self, directory: Path) -> None:
+        lines = (json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in self.exchanges)
+        (directory / "history.jsonl").write_text("".join(lines))
 
     def list_errors(self) -> list[str]:
         return [exchange.error for exchange in self.exchanges if exchange.error]

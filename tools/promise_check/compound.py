@@ -19,8 +19,8 @@ from typing import NamedTuple
 import aiohttp
 from blake3 import blake3
 
-from promise_check.attempts import Attempts, Epoch, Outage
-from promise_check.charges import check_overdrafts, check_stream_charges, find_excused_tokens
+from promise_check.attempts import Attempts, Epoch, Outage, watch_epochs
+from promise_check.charges import check_overdrafts, check_stream_charges, excuse_tokens
 from promise_check.client import Client, Exchange, create_body
 from promise_check.control import create_account, has_recovered, map_schedulers, restore_node
 from promise_check.coop import Coop, Json, send_signal, wait_until
@@ -28,7 +28,7 @@ from promise_check.faults import run_load_until_convicted
 from promise_check.history import check_convictions, check_history, fetch_block_counts, fetch_records, wait_for_checks
 from promise_check.report import Report
 from promise_check.resuming import ClientFault, ResumingRequest
-from promise_check.revocation import REVOCATION_TIMEOUT_S
+from promise_check.revocation import REVOCATION_TIMEOUT_S, check_revoked_model
 
 GATEWAY_COUNT = 8
 MEMBER_COUNT = 36
@@ -85,15 +85,14 @@ async def run_compound_faults(report: Report, directory: Path, seed: int) -> Non
     async with coop, Client(coop, aiohttp.HttpVersion10, REQUEST_TIMEOUT_S) as client:
         api_keys = {account_id: await create_account(coop, account_id, credit) for account_id, credit in GRANTS.items()}
         scenario = _Scenario(report, client, random.Random(seed), api_keys)
-        watcher = asyncio.create_task(scenario.watch_epochs())
+        watcher = asyncio.create_task(watch_epochs(client, scenario.epochs))
         try:
             await scenario.exhaust_accounts()
             await scenario.inject_faults()
             await scenario.check_history(directory)
         finally:
             watcher.cancel()
-            lines = (json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in client.exchanges)
-            (directory / "history.jsonl").write_text("".join(lines))
+            client.write_history(directory)
             (directory / "faults.json").write_text(json.dumps([scenario.outages, scenario.fault_periods]))
 
 
@@ -114,19 +113,6 @@ class _Scenario:
     @property
     def cheater_ids(self) -> list[str]:
         return [node["id"] for node in self.client.coop.list_nodes("member") if "Logger" not in node["behavior"]]
-
-    async def watch_epochs(self) -> None:
-        """Record when each seed becomes public."""
-        while True:
-            await asyncio.gather(asyncio.sleep(2), *map(self._read_epochs, range(GATEWAY_COUNT)))
-
-    async def _read_epochs(self, index: int) -> None:
-        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with asyncio.timeout(2):
-                for row in (await self.client.get_json("/v1/audits/epochs", index)).get("data", []):
-                    epoch = self.epochs.setdefault(row["seed_digest"][:16], Epoch(index, time.monotonic()))
-                    if row.get("seed") and not epoch.seed:
-                        epoch.seed, epoch.revealed_at_s = row["seed"], time.monotonic()
 
     async def exhaust_accounts(self) -> None:
         """Spend two accounts at all gateways at once, without a fault."""
@@ -266,17 +252,16 @@ class _Scenario:
     async def check_history(self, directory: Path) -> None:
         report, client, cheater_ids = self.report, self.client, self.cheater_ids
         exchanges, finished_at_s = list(client.exchanges), time.monotonic()
-        self._check_availability(exchanges)
-        await self._check_revocation()
+        self._check_availability(exchanges, Attempts(directory, self.epochs))
+        await check_revoked_model(report, client, self.revoked_model["id"], self.revoking_at_s, self.revoked_at_s)
         await run_load_until_convicted(client, self.generator, cheater_ids)
         await asyncio.sleep(finished_at_s + 2 * HOLD_DURATION_S - time.monotonic())  # Holds expire, and closes follow.
         await wait_for_checks(report, client)
         attempts, records = Attempts(directory, self.epochs), await fetch_records(client)
         (directory / "records.json").write_text(json.dumps(records))
         streams = [each for each in exchanges if each.body["stream"]]
+        excuse_tokens(streams, attempts, self.outages)
         for stream in streams:
-            indices = find_excused_tokens(stream, attempts, self.outages)
-            stream.excused_token_count, stream.is_prompt_excused = len(indices), 0 in indices
             stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
         await check_history(report, client, cheater_ids, gateway_outages=periods, records=records)
@@ -305,22 +290,7 @@ class _Scenario:
         is_revealed = await wait_until(are_revealed, RECOVERY_TIMEOUT_S)
         self.report.check_condition("P4: a restart after SIGKILL reveals every seed", is_revealed)
 
-    async def _check_revocation(self) -> None:
-        name, deadline_s = self.revoked_model["id"], self.revoked_at_s + REVOCATION_TIMEOUT_S
-        exchanges = [each for each in self.client.exchanges if each.body["model"] == name]
-        running = [
-            each for each in exchanges if each.token_ids and each.started_at_s < self.revoking_at_s < each.ended_at_s
-        ]
-        self.report.check_condition(f"the load is sufficient: {len(running)} streams are revoked", len(running) >= 5)
-        self.report.check_violations(
-            "P3: no token of the revoked model arrives after 30 s",
-            [each.request_id for each in exchanges if max(each.token_times_s, default=0) > deadline_s],
-        )
-        bodies = (create_body(self.generator, name, 8, 2) for _ in range(GATEWAY_COUNT))
-        statuses = [(await self.client.send_completion(body, index)).status for index, body in enumerate(bodies)]
-        self.report.check_condition("P3: every gateway answers 410", set(statuses) == {410}, statuses)
-
-    def _classify_result(self, exchange: Exchange) -> str:
+    def _classify_result(self, exchange: Exchange, attempts: Attempts) -> str:
         """A result in capitals breaks a promise."""
         outages = [each for each in self.outages if each.overlaps(exchange.started_at_s, exchange.ended_at_s)]
         lost_indices = {each.gateway_index for each in outages if each.gateway_index is not None}
@@ -341,19 +311,25 @@ class _Scenario:
         if not exchange.is_resuming:
             return "lost its front end" if frontend_indices & lost_indices else "FAILED"
         was_detached = frontend_indices & lost_indices or exchange.client_fault
-        return "lost both halves" if was_detached and len(lost_indices) + bool(exchange.client_fault) > 1 else "FAILED"
+        has_lost_scheduler = any(attempts.may_have_scheduled(exchange, index) for index in lost_indices)
+        has_two_faults = len(lost_indices) + bool(exchange.client_fault) > 1
+        return "lost both halves" if was_detached and has_lost_scheduler and has_two_faults else "FAILED"
 
-    def _check_availability(self, exchanges: list[Exchange]) -> None:
+    def _check_availability(self, exchanges: list[Exchange], attempts: Attempts) -> None:
         for name, (started_at_s, ended_at_s) in self.fault_periods.items():
             running = [
                 each for each in exchanges if each.started_at_s <= ended_at_s and started_at_s <= each.ended_at_s
             ]
             counts = [
-                dict(collections.Counter(self._classify_result(each) for each in running if each.is_resuming == flag))
+                dict(
+                    collections.Counter(
+                        self._classify_result(each, attempts) for each in running if each.is_resuming == flag
+                    )
+                )
                 for flag in (False, True)
             ]
             self.report.print_line(f"      {name}: stock {counts[0]}, resuming {counts[1]}")
-        failed = [each for each in exchanges if self._classify_result(each) == "FAILED"]
+        failed = [each for each in exchanges if self._classify_result(each, attempts) == "FAILED"]
         self.report.check_violations(
             "a stock request fails only with its front end, and a resuming one only with its scheduler too",
             collections.Counter((each.is_resuming, each.status, each.error[:120]) for each in failed).most_common(),

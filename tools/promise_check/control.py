@@ -1,12 +1,15 @@
-"""What the scenarios with gateway faults share: accounts, the owners of partitions, and recovery."""
+"""What the scenarios with gateway faults share: accounts, the proxy, the owners of partitions, and recovery."""
 
+import asyncio
 import collections
+import contextlib
 import signal
+from collections.abc import AsyncIterator
 
 import aiohttp
 
 from promise_check.client import Client
-from promise_check.coop import STOP_TIMEOUT_S, Coop, Json, is_running, send_signal, wait_until
+from promise_check.coop import SHARDEX_COMMAND, STOP_TIMEOUT_S, Coop, Json, is_running, send_signal, wait_until
 
 
 async def create_account(coop: Coop, account_id: str, credit: int) -> str:
@@ -14,6 +17,23 @@ async def create_account(coop: Coop, account_id: str, credit: int) -> str:
     api_key = (await coop.run_command("api-key", "create", account_id))[1].strip()
     await coop.run_command("grant", account_id, credit)
     return api_key
+
+
+@contextlib.asynccontextmanager
+async def open_proxy(client: Client) -> AsyncIterator[None]:
+    """Run `shardex proxy`, which `client` then reaches at PROXY_INDEX."""
+    arguments = "proxy", "--cluster", client.coop.cluster_path, "--port", "0"
+    with client.coop.log_path.open("ab") as log:
+        process = await asyncio.create_subprocess_exec(
+            *SHARDEX_COMMAND, *arguments, stdout=asyncio.subprocess.PIPE, stderr=log
+        )
+    try:
+        assert process.stdout
+        client.proxy_url = (await process.stdout.readline()).decode().split()[-1]
+        yield
+    finally:
+        process.kill()
+        await process.wait()
 
 
 async def map_schedulers(client: Client, gateway_index: int = 0) -> dict[str, set[int]]:

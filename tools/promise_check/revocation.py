@@ -1,4 +1,4 @@
-"""P3, on a co-op with two gateways and one model."""
+"""P3, as clients see it."""
 
 import asyncio
 import json
@@ -14,6 +14,7 @@ REVOCATION_TIMEOUT_S = 30
 
 
 async def check_revocation(report: Report, client: Client, generator: random.Random) -> None:
+    """The co-op has two gateways and one model."""
     coop = client.coop
     model = coop.description["models"][0]
     status, output, errors = await coop.run_command("publish", model["directory"], "--name", "other", "--json")
@@ -49,3 +50,23 @@ async def check_revocation(report: Report, client: Client, generator: random.Ran
     await coop.run_command("revoke", "--signer", model["signer_id"])
     is_signer_refused = await wait_until(lambda: is_refused("other"), REVOCATION_TIMEOUT_S)
     report.check_condition("P3: `revoke --signer` covers the signer's other models", is_signer_refused)
+
+
+async def check_revoked_model(
+    report: Report, client: Client, name: str, revoking_at_s: float, revoked_at_s: float
+) -> None:
+    """The two times are those at which `shardex revoke` started and returned."""
+    exchanges = [each for each in client.exchanges if each.body["model"] == name]
+    running = [each for each in exchanges if each.token_ids and each.started_at_s < revoking_at_s < each.ended_at_s]
+    report.check_condition(f"the load is sufficient: {len(running)} streams are revoked", len(running) >= 5)
+    report.check_violations(
+        "P3: no token of the revoked model arrives after 30 s",
+        [
+            each.request_id
+            for each in exchanges
+            if max(each.token_times_s, default=0) > revoked_at_s + REVOCATION_TIMEOUT_S
+        ],
+    )
+    body, indices = create_body(random.Random(0), name, 8, 2), range(len(client.coop.list_nodes("gateway")))
+    statuses = [(await client.send_completion(body, index)).status for index in indices]
+    report.check_condition("P3: every gateway answers 410", set(statuses) == {410}, statuses)

@@ -1,7 +1,7 @@
 """Loses the scheduler of running streams, alone and with other nodes, under load from several accounts.
 
 Before each fault, every gateway opens a stream of every model. The lost gateway is therefore the front end of some
-streams, the scheduler of others, and both halves of a few.
+streams, the scheduler of others, and both halves of a few. A second such set is old enough to have interim records.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import collections
 import dataclasses
 import functools
 import itertools
-import json
 import random
 import signal
 import time
@@ -34,6 +33,9 @@ RECOVERY_TIMEOUT_S = 60
 REQUEST_RATE_PER_S = 4
 CHAT_LENGTH_SHARE = 0.05
 STREAM_TOKEN_COUNT = 300
+OLD_STREAM_TOKEN_COUNT = 900  # At `AttemptLogger`'s pace, that takes over 35 s.
+OLD_STREAM_TIMEOUT_S = 240
+RECORD_INTERVAL_S = 25
 MIN_COMPLETE_COUNT = 300
 MIN_INTERRUPTED_COUNT = 10
 
@@ -65,20 +67,21 @@ class Outage(NamedTuple):
 
 async def run_takeovers(report: Report, directory: Path, seed: int) -> None:
     options = ("--store", "etcd", "--gateways", GATEWAY_COUNT, "--standin-count", len(MODEL_NAMES), "--members", 36)
-    coop = Coop(directory / "coop", *options, "--behavior", "1:skip=0.05", "--behavior", "1:sleeper=0.3,40")
+    behaviors = "1:skip=0.05", "1:sleeper=0.3,40", f"34:promise_check.plugins:AttemptLogger={directory}"
+    coop = Coop(directory / "coop", *options, *(f"--behavior={each}" for each in behaviors))
     async with coop, Client(coop, aiohttp.HttpVersion10) as client:
         api_keys = [await create_account(coop, account_id, 10**8) for account_id in ACCOUNT_IDS]
         scenario = _Scenario(report, client, random.Random(seed), api_keys)
         try:
             await scenario.inject_faults()
         finally:
-            lines = (json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in client.exchanges)
-            (directory / "history.jsonl").write_text("".join(lines))
+            client.write_history(directory)
         scenario.check_availability()
-        cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        cheater_ids = [node["id"] for node in coop.list_nodes("member") if "Logger" not in node["behavior"]]
         await run_load_until_convicted(client, scenario.generator, cheater_ids)
         outages = [(outage.started_at_s, outage.ended_at_s) for outage in scenario.outages]
         await check_history(report, client, cheater_ids, gateway_outages=outages)
+        await scenario.check_interim_credit()
         check_convictions(report, await client.get_members(), cheater_ids)
         status, output, errors = await coop.run_command("check-ledger")
         report.check_condition("`check-ledger` succeeds", status == 0, output + errors)
@@ -93,6 +96,8 @@ class _Scenario:
     api_keys: list[str]
     outages: list[Outage] = dataclasses.field(default_factory=list)
     interrupted_count: int = 0  # Streams that were running at one gateway when their scheduler, another, was lost.
+    recorded_interrupted_count: int = 0  # Those that had an interim record by then, among the old streams.
+    interim_credits: dict[str, int] = dataclasses.field(default_factory=dict)  # By request ID, before a fault.
 
     async def inject_faults(self) -> None:
         async with asyncio.TaskGroup() as self._requests:
@@ -120,6 +125,20 @@ class _Scenario:
             f"the load is sufficient: {complete_count} complete, {self.interrupted_count} lost only their scheduler",
             complete_count >= MIN_COMPLETE_COUNT and self.interrupted_count >= MIN_INTERRUPTED_COUNT,
         )
+
+    async def check_interim_credit(self) -> None:
+        self.report.check_condition(
+            f"the load is sufficient: {self.recorded_interrupted_count} lost only their scheduler after a record",
+            self.recorded_interrupted_count >= MIN_INTERRUPTED_COUNT,
+        )
+        self.report.check_violations(
+            f"P5: none of {len(self.interim_credits)} interim records loses credit",
+            [key for key, credit in self.interim_credits.items() if await self._fetch_credit(key) < credit],
+        )
+
+    async def _fetch_credit(self, request_id: str) -> int:
+        record = await self.client.get_json(f"/v1/requests/{request_id}", key=self.client.coop.description["admin_key"])
+        return sum(job["credit"] for job in record.get("jobs", []))
 
     async def check_revocation(self) -> None:
         """Revoke a model while its scheduler is paused, and resume that after the takeover."""
@@ -150,7 +169,10 @@ class _Scenario:
         self, name: str, prompt_length: int, max_tokens: int, gateway_index: int, is_streamed: bool = False
     ) -> Exchange:
         body = create_body(self.generator, name, prompt_length, max_tokens, stream=is_streamed)
-        return await self.client.send_completion(body, gateway_index, api_key=self.generator.choice(self.api_keys))
+        timeout_s = OLD_STREAM_TIMEOUT_S if max_tokens == OLD_STREAM_TOKEN_COUNT else 0
+        return await self.client.send_completion(
+            body, gateway_index, 0, self.generator.choice(self.api_keys), timeout_s
+        )
 
     async def _send_load(self) -> None:
         generator = self.generator
@@ -176,6 +198,11 @@ class _Scenario:
         return streams
 
     async def _inject_fault(self, fault: Fault) -> None:
+        old_streams = await self._open_streams(list(MODEL_NAMES), OLD_STREAM_TOKEN_COUNT)
+        await asyncio.sleep(RECORD_INTERVAL_S + 1)
+        for stream in old_streams:
+            if stream.request_id and (credit := await self._fetch_credit(stream.request_id)):
+                self.interim_credits[stream.request_id] = credit
         coop, schedulers = self.client.coop, await map_schedulers(self.client)
         model_name = self.generator.choice(MODEL_NAMES)
         index = self.generator.choice(sorted(schedulers[model_name]))
@@ -192,8 +219,14 @@ class _Scenario:
             send_signal(node["process"], fault.signal_number)
         name = f"{fault.signal_number.name} for {fault.duration_s} s to {', '.join(fault.roles)}"
         if "gateway" in fault.roles:
-            running = [each for each in streams if each.gateway_index != index and not each.ended_at_s]
-            self.interrupted_count += sum(schedulers[each.body["model"]] == {index} for each in running)
+
+            def is_interrupted(stream: Exchange) -> bool:
+                is_running_elsewhere = stream.gateway_index != index and not stream.ended_at_s
+                return is_running_elsewhere and schedulers[stream.body["model"]] == {index}
+
+            self.interrupted_count += sum(map(is_interrupted, streams))
+            recorded = [each for each in old_streams if each.request_id in self.interim_credits]
+            self.recorded_interrupted_count += sum(map(is_interrupted, recorded))
         if "gateway" in fault.roles and "coordinator" not in fault.roles:
             self._requests.create_task(self._check_takeover(name, model_name, (index + 1) % GATEWAY_COUNT))
         await asyncio.sleep(fault.duration_s)
