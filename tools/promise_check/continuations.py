@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import json
 import random
+import shutil
 import signal
 import time
 from collections.abc import Iterator
@@ -43,6 +44,12 @@ FAULTS = (
     {"front ends": (0, signal.SIGKILL), "scheduler": (4, signal.SIGKILL)},
 )
 OUTAGE_DURATION_S = 8
+TOOL_TEMPLATE = (
+    "{% for tool in tools or [] %}{{ tool.function.name }}\n{% endfor %}"
+    "{% for message in messages %}<|im_start|>{{ message.role }}\n{{ message.content or '' }}"
+    "{% for call in message.tool_calls or [] %}<tool_call>\n{{ call.function | tojson }}\n</tool_call>{% endfor %}"
+    "<|im_end|>\n{% endfor %}{% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}"
+)
 CONTENT_KEYS = ("text", "content", "arguments", "name", "delta", "partial_json")
 FINAL_KEYS = ("finish_reason", "stop_reason", "stop_sequence", "completion_tokens", "output_tokens")
 
@@ -134,6 +141,7 @@ async def run_continuations(report: Report, directory: Path, seed: int) -> None:
     options = "--store", "etcd", "--gateways", GATEWAY_COUNT, "--members", MEMBER_COUNT, "--behavior", logger
     coop = Coop(directory / "coop", *options, "--drift", 0, "--set", "drafting=off")
     async with coop, Client(coop, timeout_s=REQUEST_TIMEOUT_S) as client, open_proxy(client):
+        await _publish_tool_template(client, directory / "model")
         cases = create_cases(generator)
         await fetch_answer(client, *cases["stop string"], 0, unstopped := Answer())
         text = str(unstopped.content[".choices[0].text"])
@@ -164,6 +172,17 @@ async def run_continuations(report: Report, directory: Path, seed: int) -> None:
             cost, expected_cost = spent_credits[-1] - spent_credits[-2], spent_credits[1] - spent_credits[0]
             report.check_condition(f"{name}: P5: they cost the same ({cost})", cost == expected_cost, expected_cost)
         report.check_violations("no node logs an unhandled exception", coop.list_tracebacks())
+
+
+async def _publish_tool_template(client: Client, directory: Path) -> None:
+    """Replace the stand-in with a copy whose chat template has tools."""
+    shutil.copytree(client.coop.description["models"][0]["directory"], directory)
+    config_path = directory / "tokenizer_config.json"
+    config_path.write_text(json.dumps(json.loads(config_path.read_text()) | {"chat_template": TOOL_TEMPLATE}))
+    status, _, errors = await client.coop.run_command("publish", directory, "--name", MODEL_NAME, "--immediate")
+    await asyncio.sleep(OUTAGE_DURATION_S)
+    if status or not await wait_until(functools.partial(has_recovered, client), RECOVERY_TIMEOUT_S):
+        raise RuntimeError(f"the model with tools is not served: {errors}")
 
 
 async def _send_cases(
