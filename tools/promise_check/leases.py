@@ -1,4 +1,4 @@
-"""P3 on signed leases: every TLS record to or from a coordinator is dropped, so only the plain call gets through."""
+"""P3 on signed leases: any TLS record resets its connection to a coordinator, so only the plain call gets through."""
 
 import asyncio
 import functools
@@ -14,7 +14,7 @@ from promise_check.client import Client, Exchange, create_body
 from promise_check.control import has_recovered
 from promise_check.coop import Coop, Json, send_signal, wait_until
 from promise_check.history import check_history, fetch_block_counts
-from promise_check.network import drop_packets, format_set, list_ports
+from promise_check.network import filter_packets, format_set, list_ports
 from promise_check.report import Report
 from promise_check.revocation import REVOCATION_TIMEOUT_S, check_revoked_model
 
@@ -24,6 +24,7 @@ LEASE_DURATION_S = 20
 MAX_SIGNED_DURATION_S = 90  # Since the last renewal over a connection.
 DELIVERY_DELAY_S = 2
 RECOVERY_TIMEOUT_S = 90
+RESET_VERDICT = "reject with tcp reset"
 TLS_RECORD_TYPES = (0x14, 0x16, 0x17)
 
 
@@ -43,11 +44,14 @@ async def run_signed_leases(report: Report, directory: Path, seed: int) -> None:
         try:
             async with client.run_background_load(create_next_body, 2):
                 await asyncio.sleep(5)
-                async with drop_packets(conditions):
+                async with filter_packets(conditions, RESET_VERDICT):
                     times_s = await _revoke_on_signed_leases(report, client, model)
                 await _check_recovery(report, client)
-                async with drop_packets(conditions):
-                    await _pause_store_on_signed_leases(report, client)
+                async with filter_packets(conditions, RESET_VERDICT):
+                    await asyncio.sleep(LEASE_DURATION_S + 10)
+                    await _pause_nodes(report, client, "the store", coop.list_nodes("store")[:2])
+                await _check_recovery(report, client)
+                await _pause_nodes(report, client, "the coordinators", coop.list_nodes("coordinator"))
                 await _check_recovery(report, client)
         finally:
             client.write_history(directory)
@@ -77,7 +81,11 @@ async def _revoke_on_signed_leases(report: Report, client: Client, model: Json) 
     exchanges = [each for each in exchanges if cut_at_s <= each.started_at_s <= served_until_s]
     report.check_violations(
         f"signed leases keep {len(exchanges)} requests of the other model served",
-        [(round(each.started_at_s - cut_at_s), each.error[:80]) for each in exchanges if not each.token_ids],
+        [
+            (round(each.started_at_s - cut_at_s), each.error[:80])
+            for each in exchanges
+            if not (each.is_complete or (each.token_ids and not each.ended_at_s))
+        ],
     )
     delay_s = _find_last_token_s(client.exchanges) - cut_at_s
     report.check_condition(
@@ -87,10 +95,12 @@ async def _revoke_on_signed_leases(report: Report, client: Client, model: Json) 
     return revoking_at_s, revoked_at_s
 
 
-async def _pause_store_on_signed_leases(report: Report, client: Client) -> None:
-    """A coordinator that cannot read the store must sign nothing."""
-    await asyncio.sleep(LEASE_DURATION_S + 10)
-    nodes, paused_at_s = client.coop.list_nodes("store")[:2], time.monotonic()
+async def _pause_nodes(report: Report, client: Client, name: str, nodes: list[Json]) -> None:
+    """Every lease must end, and the running streams must only pause."""
+    body = create_body(random.Random(0), KEPT_NAME, 16, 1000, stream=True)
+    streams = [asyncio.create_task(client.send_completion(body, index % 2)) for index in range(4)]
+    await asyncio.sleep(2)
+    paused_at_s = time.monotonic()
     for node in nodes:
         send_signal(node["process"], signal.SIGSTOP)
     await asyncio.sleep(LEASE_DURATION_S + DELIVERY_DELAY_S)
@@ -100,10 +110,12 @@ async def _pause_store_on_signed_leases(report: Report, client: Client) -> None:
     for node in nodes:
         send_signal(node["process"], signal.SIGCONT)
     report.check_condition(
-        f"P3: without the store, no lease is signed (last token after {delay_s:.1f} s)",
+        f"P3: without {name}, every lease ends (last token after {delay_s:.1f} s)",
         not any(states) and 0 < delay_s <= LEASE_DURATION_S + DELIVERY_DELAY_S,
         states,
     )
+    errors = [each.error for each in await asyncio.gather(*streams) if each.error]
+    report.check_violations(f"without {name}, streams pause and continue", errors)
 
 
 async def _check_recovery(report: Report, client: Client) -> None:

@@ -79,9 +79,9 @@ def format_set(values: Iterable[object]) -> str:
 
 
 @contextlib.asynccontextmanager
-async def drop_packets(conditions: Iterable[str]) -> AsyncIterator[None]:
+async def filter_packets(conditions: Iterable[str], verdict: str = "drop") -> AsyncIterator[None]:
     table = f"inet faults_{next(_table_indices)}"
-    rules = "".join(f"meta l4proto tcp {condition} drop; " for condition in conditions)
+    rules = "".join(f"meta l4proto tcp {condition} {verdict}; " for condition in conditions)
     _run_nft(f"table {table} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}")
     try:
         yield
@@ -99,4 +99,4 @@ def partition_nodes(
         ports = list_ports(nodes + client.coop.list_nodes("member") * (OUTSIDE in destinations))
         return f"ct mark {format_set(each['group_id'] for each in sources)} ct original proto-dst {format_set(ports)}"
 
-    return drop_packets([create_condition(side, other_side), create_condition(other_side, side)])
+    return filter_packets([create_condition(side, other_side), create_condition(other_side, side)])
