@@ -33,9 +33,10 @@ MEMBER_COUNT = 36
 MODEL_NAMES = ("standin-0", "standin-1")
 CLIENT_KINDS = ("stock", "resuming", "proxy")
 REQUEST_RATE_PER_S = 2
-OUTPUT_LENGTH_WEIGHTS = {4: 70, 100: 25, 300: 5}
-STREAM_TOKEN_COUNT = 300
-REQUEST_TIMEOUT_S = 200
+OUTPUT_LENGTH_WEIGHTS = {4: 80, 100: 20}
+STREAM_TOKEN_COUNT = 200
+LONG_STREAM_TOKEN_COUNT = 1500  # Such a stream crosses several faults, so only its tokens and credit are checked.
+REQUEST_TIMEOUT_S = 400
 RECOVERY_TIMEOUT_S = 90
 CLOSE_TIMEOUT_S = 60  # Holds expire, and closes follow.
 MIN_RUNNING_COUNT = 4  # Streams of each client kind, at each fault.
@@ -165,8 +166,11 @@ class _Scenario:
         rest = [node for other in self.sites if other is not site for node in other]
         for index in range(GATEWAY_COUNT):
             for kind in CLIENT_KINDS:
-                self._start_request(model_name, 1000 if fault is REVOCATION_FAULT else STREAM_TOKEN_COUNT, kind, index)
+                max_tokens = LONG_STREAM_TOKEN_COUNT if fault is REVOCATION_FAULT else STREAM_TOKEN_COUNT
+                self._start_request(model_name, max_tokens, kind, index)
                 await asyncio.sleep(0.1)
+        for index in self.generator.sample(range(GATEWAY_COUNT), 3):
+            self._start_request(model_name, LONG_STREAM_TOKEN_COUNT, "resuming", index)
         await asyncio.sleep(self.generator.uniform(2, 4))
         started_at_s = time.monotonic()
         async with contextlib.AsyncExitStack() as partitions:
@@ -185,6 +189,11 @@ class _Scenario:
         indices = list(range(site_index, GATEWAY_COUNT, SITE_COUNT))
         self.periods.append(Period(fault, indices, started_at_s, time.monotonic()))
         self.outages += [Outage(index, not fault.select_sides, started_at_s, time.monotonic()) for index in indices]
+
+        async def have_streams_ended() -> bool:
+            return all(each.ended_at_s for each in client.exchanges if each.body["max_tokens"] == STREAM_TOKEN_COUNT)
+
+        await wait_until(have_streams_ended, REQUEST_TIMEOUT_S)
 
     async def _revoke_model(self, model: Json) -> None:
         self._revoked_model, self._revoking_at_s = model, time.monotonic()
@@ -221,6 +230,7 @@ class _Scenario:
             each
             for each in streams
             if each.started_at_s <= period.ended_at_s and period.started_at_s <= each.ended_at_s
+            if each.body["max_tokens"] != LONG_STREAM_TOKEN_COUNT
             if not (each.body["model"] == self._revoked_model["id"] and each.ended_at_s > self._revoking_at_s)
         ]
         for kind, api_key in self.api_keys.items():

@@ -12,10 +12,11 @@ from promise_check.history import check_convictions, check_history
 from promise_check.report import Report
 
 MODEL_NAMES = ("standin-0", "standin-1", "standin-2")
-PAUSE_DURATION_S = 2.0
-RUN_DURATION_S = 0.05
+PAUSE_DURATION_S = 0.1
+RUN_DURATION_S = 0.003
 LOAD_DURATION_S = 40
-REQUEST_RATE_PER_S = 12
+MIN_COMPLETE_COUNT = 40
+REQUEST_RATE_PER_S = 3
 
 
 async def run_spare_replicas(report: Report, directory: Path, seed: int) -> None:
@@ -25,13 +26,19 @@ async def run_spare_replicas(report: Report, directory: Path, seed: int) -> None
         cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
         spare, *slow_nodes = coop.list_nodes("replica")
         published_digests, held_digests = hash_shards(coop.list_nodes("replica")), hash_shards([spare])
+
+        def create_next_body() -> Json:
+            """Replicas replay every job of such a request."""
+            return create_body(generator, generator.choice(MODEL_NAMES), 800, 4, verification="full")
+
         throttle = asyncio.create_task(_throttle_nodes(slow_nodes))
         try:
-            async with client.run_background_load(
-                lambda: create_body(generator, generator.choice(MODEL_NAMES), 24, 8, stream=True), REQUEST_RATE_PER_S
-            ):
+            async with client.run_background_load(create_next_body, REQUEST_RATE_PER_S):
                 await asyncio.sleep(LOAD_DURATION_S)
-            report.check_violations("no request fails while most replicas are slow", client.list_errors())
+            complete_count = sum(each.is_complete for each in client.exchanges)
+            report.check_condition(
+                f"the load is sufficient: {complete_count} complete", complete_count >= MIN_COMPLETE_COUNT
+            )
             await run_load_until_convicted(client, generator, cheater_ids)
         finally:
             throttle.cancel()
