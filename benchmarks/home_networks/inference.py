@@ -9,6 +9,7 @@ import argparse
 import collections
 import itertools
 import json
+import operator
 import random
 import re
 import statistics
@@ -62,25 +63,29 @@ def read_edge_counts(cooperative: Cooperative) -> tuple[float, float]:
 
 def measure_streams(cooperative: Cooperative, request_count: int, member_count: int) -> dict[str, Any]:
     """An idle scheduler starts at a random chain, so streams come in bursts, until every member has had a job."""
-    before, streams, earning_ids = read_edge_counts(cooperative), [], set()
+    # By first member. Chains have equal turns over minutes, so they count equally, however often each was drawn.
+    intervals_s, direct_shares = collections.defaultdict(list), collections.defaultdict(list)
+    stream_count, earning_ids = 0, set()
     with ThreadPoolExecutor(CONCURRENCY) as executor:
-        while len(streams) < request_count * (1 if len(earning_ids) == member_count else MAX_EXTENSION_FACTOR):
+        while stream_count < request_count * (1 if len(earning_ids) == member_count else MAX_EXTENSION_FACTOR):
             prompts = [random.choices(range(3, 1000), k=24) for _ in range(CONCURRENCY)]
-            streams += executor.map(lambda prompt: read_stream(cooperative, prompt, 16), prompts)
-            earning_ids = {member_id for stream in streams for member_id in stream.member_ids}
-    direct_count, relayed_count = (now - then for now, then in zip(read_edge_counts(cooperative), before, strict=True))
-    intervals_s = collections.defaultdict(list)  # By first member. A fast chain would otherwise count more often.
-    for stream in streams:
-        intervals_s[stream.member_ids[0]] += stream.intervals_s
+            before = read_edge_counts(cooperative)
+            streams = list(executor.map(lambda prompt: read_stream(cooperative, prompt, 16), prompts))
+            direct_count, relayed_count = map(operator.sub, read_edge_counts(cooperative), before)
+            for stream in streams:
+                intervals_s[stream.member_ids[0]] += stream.intervals_s
+                direct_shares[stream.member_ids[0]].append(direct_count / (direct_count + relayed_count))
+                earning_ids.update(stream.member_ids)
+            stream_count += CONCURRENCY
     return {
         "token_ms": round(1000 * statistics.mean(map(statistics.mean, intervals_s.values())), 1),
-        "direct_share": round(direct_count / (direct_count + relayed_count), 3),
+        "direct_share": round(statistics.mean(map(statistics.mean, direct_shares.values())), 3),
         "earning_member_count": len(earning_ids),
     }
 
 
-def measure_restart(cooperative: Cooperative, site: Site, address_suffix: int) -> dict[str, Any]:
-    """Restart a router under streams, which start apart so that every chain has some."""
+def measure_restart(cooperative: Cooperative, sites: list[Site], address_suffix: int) -> dict[str, Any]:
+    """Restart the router of that one of an inner block's `sites` whose links carry the streams."""
     prompts = [[index, 7, 9] for index in range(8)]
     with ThreadPoolExecutor(len(prompts)) as executor:
 
@@ -93,6 +98,9 @@ def measure_restart(cooperative: Cooperative, site: Site, address_suffix: int) -
 
         expected = [future.result() for future in start_streams(0)]
         futures = start_streams(0.75)
+        (site,) = wait_until(
+            lambda: [each for each in sites if count_live_links(each, time.monotonic() - 0.3) >= 2][:1]
+        )
         restart_router(site, address_suffix, ROUTER_OUTAGE_S)
         restarted_at_s = time.monotonic()
         wait_until(lambda: count_live_links(site, restarted_at_s) >= 2)
@@ -153,7 +161,7 @@ def main() -> None:
             indexes = [[site.index for site in column] for column in sites_by_block]
             report["best_token_ms"] = compute_best_token_ms(indexes, get_delay_s)
         for name, column in zip(arguments.restart, sites_by_block[1:], strict=False):
-            report[f"restart_{name}"] = measure_restart(cooperative, column[0], 1 + (name == "changed"))
+            report[f"restart_{name}"] = measure_restart(cooperative, column, 1 + (name == "changed"))
         print(json.dumps(report), flush=True)
 
 
