@@ -65,9 +65,61 @@ over IPv4, and 107 ms once they also had IPv6. The last run in three regions use
 - The first figure for regions, 92 ms, beat the "best" 145, because a closed loop finishes more requests on fast chains. Chains now count equally.
 - A test of a moved store node failed before the move. gRPC's own resolver asked an unreachable name server for IPv6, although `/etc/hosts` had the name.
   The client now uses the system's resolver.
+- The restart benchmark passed undisturbed again once jobs filled one chain before the next. It now restarts the router whose links carry the streams.
+
+## Regions
+
+Chains ignored distance, and took up to 1.7 times the best chains' network time. We had left that, because a member can inflate any round trip to choose its neighbours.
+
+| Option | Why not, or result |
+|---|---|
+| Sort by the round trip to the scheduler | Two regions at the same distance look alike. Not built. |
+| Minimize the sum of the links' round trips | A member that delays packets to all but one holder gets that neighbour, and can aim the [fines of its followers](coalitions.md). Not built. |
+| Exchange tails only if both edges get shorter | A member can then only veto. But with three regions, an exchange often shortens one edge alone. Not built. |
+| Connected components of the pairs under 60 ms | **Chosen.** Honest members connect a region around a liar. Holders near their scheduler need no measurement, so a co-op in one region opens no further link. |
+
+Two colluders can still form a region of their own, and become neighbours if they hold adjacent blocks at one scheduler. No rule can tell them from two honest members on a remote island.
+They could do so before, by both having only IPv6, and the [cheating trials](coalitions.md) already run colluders as neighbours.
+
+`inference preserving=12 --regions 3 --requests 36`, alternately on 2 cores. Each run draws its own placement, so each has its own best network time.
+
+| ms per token, and the best chains' | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `107da071` | 199 and 145: **1.37** | 197 and 160: 1.23 | 151 and 130: 1.16 |
+| `4783e417` | 122 and 115: 1.06 | 138 and 130: 1.06 | 136 and 130: 1.05 |
+
+## Mixed routers
+
+A random-port member links only with a listening one, so two in an inner block need two listening members in each adjacent block. No arrangement of chains can supply those.
+Placement now breaks its ties by the kind of router, which a member reports after its first survey. A simulation of 2,000 orders of arrival, one member at a time, with the production `Arrangement`:
+
+| Public, port-preserving and random-port members in 4 blocks | Before: mean share of direct edges, and co-ops below 85% | After |
+|---|---|---|
+| 3, 10, 3 | 84%, 63% | 90%, 33% |
+| 4, 12, 4 | 85%, 38% | 92%, 5% |
+| 8, 24, 8 | 89%, 20% | 93%, 1% |
+
+With 16 members, a second relayed edge of 12 is already a miss. `inference public=4 preserving=12 random=4`, on 2 cores:
+
+| Direct edges | Measured | What the blocks' holders allowed |
+|---|---|---|
+| `107da071`, by jobs | 83%, 86%, 93% | 80%, 93%, 87% |
+| `4783e417`, by jobs, alternating with those | 89%, 100%, **83%** | 87%, 100%, 87% |
+| `4783e417`, with chains counted equally | 93%, 100%, 100% | 93%, 100%, 100% |
+
+Three runs cannot show this gain; the simulation does. A count by jobs mostly measured which chains 25 bursts had drawn, so we changed the benchmark after the 83% run. Every member had jobs in all nine.
+
+| Rejected, not built | Why |
+|---|---|
+| Give random-port members the first and last blocks, which have one inner edge | A member could choose to see prompts, by claiming such a router. |
+| Shorter turns for chains with relayed edges | Their other members would earn less for a neighbour's router. |
+| A further holder for a block that lacks a kind | The other blocks would then limit the model's capacity. |
+
+The other rows at `4783e417`: 105.5, 106.2 and 105.1 ms per token behind port-preserving routers, and 105.6 in one run of public members. Their storm took 30.9 s, and the mixed one 35.7, 37.1 and 37.8 s.
+In six restarts, streams paused for 1.5 to 1.8 s, and links returned after 1.1 to 1.5 s.
 
 ## What stands in the way
 
-- **Mixed routers.** The 79% run had two random-port members in an inner block, beside blocks with one public member each. No arrangement helps that. Placement
-  could give such members the first and last blocks, which have one inner edge. But a member could then choose to see prompts, by claiming such a router.
-- **Regions.** Chains ignore distance. The scheduler knows only its own round trip to each member, and a member can inflate any round trip to choose its neighbours.
+- **Placement ignores regions.** With a whole chain in each, the benchmark's tokens would need 85 ms, against 115 to 160 for the best chains of the holders that it drew. A region is known only
+  once its members have a scheduler, and changing a block then costs a download.
+- **Partitions ignore routers and regions.** A scheduler arranges only its own holders. One with a single chain of a model has no choice, and by calculation 72% of the mixed edges are then direct.
