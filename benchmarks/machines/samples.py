@@ -21,6 +21,8 @@ SAMPLE_INTERVAL_S = 10
 STORE_METRIC_PREFIX = "etcd_network_client_grpc_"
 CHECK_AGE_GAUGE = "oldest_check_seconds"
 BACKLOG_GAUGES = ("unsettled_batches", "unarchived_batches")
+LEASE_GAUGE = "lease_remaining_seconds"
+MIN_LEASE_S = 12.0  # A service with less has missed a renewal, so it may be cut off, and its gauges stale.
 
 
 class NodeSample(msgspec.Struct, array_like=True):
@@ -58,7 +60,8 @@ def take_sample(nodes: list[NodeDescription], time_s: int) -> MachineSample:
             figures = round(cpu_s, 2), round(core_wait_s, 2), round(pss_mib, 1)
             values = fetch_metrics(node)
             gauges = {name: values.pop(name) for name in (CHECK_AGE_GAUGE, *BACKLOG_GAUGES) if name in values}
-            sample.nodes.append(NodeSample(node.role, node.pid, *figures, values, gauges))
+            is_current = values.pop(LEASE_GAUGE, 0.0) >= MIN_LEASE_S
+            sample.nodes.append(NodeSample(node.role, node.pid, *figures, values, gauges if is_current else {}))
     return sample
 
 
@@ -79,6 +82,7 @@ def fetch_metrics(node: NodeDescription) -> dict[str, float]:
         return {
             " ".join([each.name.removeprefix(prefix).removesuffix("_total"), *each.labels.values()]): each.value
             for each in samples
-            if (each.name.endswith("_total") and each.value) or each.name.endswith((CHECK_AGE_GAUGE, *BACKLOG_GAUGES))
+            if (each.name.endswith("_total") and each.value)
+            or each.name.endswith((LEASE_GAUGE, CHECK_AGE_GAUGE, *BACKLOG_GAUGES))
         }
     return {}

@@ -2,11 +2,10 @@
 
 import asyncio
 import random
-import signal
 from pathlib import Path
 
 from promise_check.client import Client, create_body
-from promise_check.coop import Coop, Json, send_signal
+from promise_check.coop import Coop, Json
 from promise_check.faults import hash_shards, run_load_until_convicted
 from promise_check.history import check_convictions, check_history
 from promise_check.report import Report
@@ -53,9 +52,9 @@ async def _throttle_nodes(nodes: list[Json]) -> None:
     while True:
         try:
             for node in nodes:
-                send_signal(node["process"], signal.SIGSTOP)
+                node["process"].suspend()
             await asyncio.sleep(PAUSE_DURATION_S)
         finally:
             for node in nodes:
-                send_signal(node["process"], signal.SIGCONT)
+                node["process"].resume()
         await asyncio.sleep(RUN_DURATION_S)
