@@ -23,6 +23,8 @@ from tests.gateway.replica_simulation import Simulation, Size
 from tests.virtual_time import run_in_virtual_time
 
 FAULT_AT_S = 10.0
+ADOPTION_DELAY_S = 4.0
+ADOPTED_SHARE = 0.6  # Of a lost gateway's streams have an interim record. All of them are closed.
 FAULTS = ["none", "machine", "site", "third", "slow", "members"]
 
 
@@ -36,9 +38,15 @@ async def inject_fault(simulation, fault, rate_per_s):
         replica.is_running.clear()
     for replica in tenth if fault == "slow" else ():
         replica.positions_per_s /= 3
-    # A stream lasts 50 s. A tenth of the members ends half of all streams' jobs, and a site a third, at half length.
-    share = {"members": 1 / 2, "site": 1 / 3, "third": 1 / 3}.get(fault, 0)
-    return await simulation.run_burst(round(share * 50 * rate_per_s), duration_s=3)
+    # A stream lasts 50 s. A tenth of the members ends half of all streams' jobs, and a site a third.
+    count = round({"members": 1 / 2, "site": 1 / 3, "third": 1 / 3}.get(fault, 0) * 50 * rate_per_s)
+    if fault not in ("site", "third"):
+        return await simulation.run_burst(count, duration_s=3)
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    bursts = simulation.run_burst(round(ADOPTED_SHARE * count), 3, is_urgent=True), simulation.run_burst(count, 15)
+    adopted_delays_s, closed_delays_s = await asyncio.gather(*bursts)
+    print(f"  adopted checks: p50, p90, p99 {np.percentile(adopted_delays_s, [50, 90, 99]).round(1).tolist()} s")
+    return adopted_delays_s + closed_delays_s
 
 
 @run_in_virtual_time

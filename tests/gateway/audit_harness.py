@@ -304,7 +304,7 @@ class Harness:
         members = (await self.cooperative.reader._get_state()).state.members
         return [sum(batch.open_check_count for batch in members[each].settlement_batches) for each in MEMBER_IDS]
 
-    async def _judge_job(self, _, evidence, has_reused_prefix):
+    async def _judge_job(self, _, evidence, has_reused_prefix, is_urgent):
         receipt = evidence.signed_receipt.receipt
         assert (evidence.input[0], evidence.output[0]) == (receipt.block_index, receipt.block_index + 1)
         verdict = await self._judge_span(None, [receipt], evidence.input, evidence.output)

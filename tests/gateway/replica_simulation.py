@@ -115,12 +115,12 @@ class Simulation:
     def count_calls(self):
         return sum(each.judge_call_count for each in self.replicas.values())
 
-    async def run_burst(self, count, duration_s):
+    async def run_burst(self, count, duration_s, is_urgent=False):
         """Like `run_checks`, for `count` checks within `duration_s`."""
         checks = []
         for _ in range(count):
             await asyncio.sleep(duration_s / count)
-            checks.append(asyncio.create_task(self._run_check()))
+            checks.append(asyncio.create_task(self._run_check(is_urgent)))
         return await asyncio.gather(*checks)
 
     async def run_checks(self, utilization, duration_s):
@@ -143,7 +143,7 @@ class Simulation:
             if not site_count or len({int(each) % site_count for each in holder_ids}) == 2:
                 return holder_ids
 
-    async def _run_check(self):
+    async def _run_check(self, is_urgent=False):
         (model_index,) = self._random.choices(range(len(self._models)), self._weights)
         model = self._models[model_index]
         count = min(round(MEAN_POSITION_COUNT * self._random.lognormvariate(-0.245, 0.7)) + 1, 4000)
@@ -152,5 +152,6 @@ class Simulation:
         tensor = TENSORS[: count * model.layout.row_sizes_bytes[1]]
         evidence = Evidence(SignedReceipt(Receipt(self._random.randbytes(16), *fields), b""), tensor, tensor)
         started_at_s = get_monotonic_s()
-        assert await self._random.choice(self._schedulers[model_index]).judge_job(model, evidence) == VERDICT
+        gateway = self._random.choice(self._schedulers[model_index])
+        assert await gateway.judge_job(model, evidence, is_urgent=is_urgent) == VERDICT
         return get_monotonic_s() - started_at_s

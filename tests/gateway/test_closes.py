@@ -7,7 +7,7 @@ import pytest
 from shardex.accounting import layout
 from shardex.accounting.closes import CLOSE_TIMEOUT_S, LOOKUP_INTERVAL_S
 from shardex.accounting.seals import SealedRequestError
-from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, RENEWAL_JOB_COUNT
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.ledger.records import Outcome
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
@@ -99,6 +99,7 @@ async def run_jobs_until_paused(scheduler):
         if scheduler.list_paused_ids():
             return job_count
         await scheduler.run_request("")
+        await asyncio.sleep(0.05)
     raise AssertionError("the window has not filled")
 
 
@@ -109,8 +110,8 @@ async def test_drawn_member_gets_few_jobs_from_another_scheduler_until_its_verdi
     harness.verdict_delay_s = 20
     gateway.kill()
     await request.close_stream(frontend, 30, 25, "b")
-    await asyncio.sleep(3)
-    assert await run_jobs_until_paused(successor) >= RENEWAL_JOB_COUNT
+    await asyncio.sleep(2)
+    assert await run_jobs_until_paused(successor) >= MIN_WINDOW_JOB_COUNT
     for _ in range(10):
         await asyncio.sleep(1)
         assert successor.list_paused_ids() == ["b"]

@@ -5,13 +5,12 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from shardex.audit.lag import RENEWAL_JOB_COUNT
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, RENEWAL_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.audit.rates import MAX_LAG_JOB_COUNT, MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
 from shardex.errors import UnavailableError
 from shardex.gateway.scheduler.auditing import screens
-from shardex.gateway.scheduler.auditing.claims import RENEWAL_INTERVAL_S
 from shardex.gateway.scheduler.auditing.gateway_connections import IDLE_TIMEOUT_S
 from shardex.gateway.scheduler.auditing.relay import ONLINE_MEMBER_ARRIVAL_TIMEOUT_S
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
@@ -60,14 +59,14 @@ async def test_running_jobs_of_the_old_scheduler_count_and_their_draws_limit_the
     harness.verdict_delay_s = 5
     for request in requests:
         await request.commit_record(10, "b")
-    await asyncio.sleep(2 * RENEWAL_INTERVAL_S)
+    await asyncio.sleep(1)
     assert (other.list_paused_ids(), other.members[1].lag.get_lag()) == ([], 3)
-    await asyncio.gather(*(other.run_request("") for _ in range(RENEWAL_JOB_COUNT)))
-    await asyncio.sleep(2 * RENEWAL_INTERVAL_S)
+    await asyncio.gather(*(other.run_request("") for _ in range(MIN_WINDOW_JOB_COUNT + 4)))
+    await asyncio.sleep(HANDOVER_DELAY_S)
     assert other.list_paused_ids() == ["b"]
     await asyncio.sleep(5 + RELEASE_TIMEOUT_S)
     assert (other.list_paused_ids(), other.members[1].lag.get_lag()) == ([], 0)
-    assert all(len(member.released_ids) == 3 + RENEWAL_JOB_COUNT for member in harness.members)
+    assert all(len(member.released_ids) == MIN_WINDOW_JOB_COUNT + 7 for member in harness.members)
 
 
 @simulate

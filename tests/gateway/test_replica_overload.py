@@ -58,6 +58,23 @@ async def test_substitute_judges_a_block_whose_holders_are_both_silent(model, mo
 
 
 @run_in_virtual_time
+async def test_urgent_checks_precede_a_backlog(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0)
+    backlog = asyncio.create_task(simulation.run_burst(600, duration_s=1))
+    await asyncio.sleep(2)
+    assert max(await simulation.run_burst(40, duration_s=1, is_urgent=True)) < 8
+    assert max(await backlog) > 15
+
+
+@run_in_virtual_time
+async def test_burst_does_not_move_to_one_idle_replica_all_at_once(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0, size=Size(replica_count=12))
+    await asyncio.sleep(2)
+    await simulation.run_burst(1000, duration_s=1)
+    assert simulation.count_calls() < 1700
+
+
+@run_in_virtual_time
 async def test_silent_replica_delays_no_probe_of_another(model, monkeypatch):
     simulation = Simulation(model, monkeypatch, seed=0)
     simulation.replicas["0"].is_running.clear()

@@ -6,9 +6,8 @@ may still have jobs or checks of the member. They announce those as claims, whic
 - An exclusive claim has an open check. It fills the window, because the member's lag since that check is unknown here.
 - A claim of running jobs counts them. Any of them may end with a draw before its gateway renews the claim, so the
   window also counts every job that ends here meanwhile, as it would past a check of its own.
-- Such a claim is renewed on request, which the new scheduler makes after RENEWAL_JOB_COUNT jobs. A draw in between
-  needs no write, because the window already counts from before it. If the check is still open at the request, the
-  answer fills the window.
+- Such a claim is renewed on request, which the new scheduler makes after RENEWAL_JOB_COUNT jobs. A draw needs no
+  write, because the window already counts from before it. The renewal then waits for the verdict.
 """
 
 import math
@@ -112,6 +111,9 @@ class LagWindow:
         """Keep the window full until `resolve_check(check_id)`."""
         self._blocking_check_ids.add(check_id)
 
+    def is_blocked_by(self, check_id: Hashable) -> bool:
+        return check_id in self._blocking_check_ids
+
     def resolve_check(self, check_id: Hashable) -> None:
         self._open_checks.pop(check_id, None)
         self._blocking_check_ids.discard(check_id)
@@ -119,7 +121,7 @@ class LagWindow:
     def create_claim(self, stored: Claim | None = None) -> Claim | None:
         """Return the claim of a gateway that does not own the member, or None if it has nothing left to count.
 
-        Return `stored`, its current claim, while that still bounds the member's lag closely. A renewal passes None.
+        Return `stored`, its current claim, while that still bounds the member's lag closely.
         """
         has_check = bool(self._open_checks or self._blocking_check_ids)
         if not (has_check or self.running_count):
@@ -130,6 +132,10 @@ class LagWindow:
             if stored.is_exclusive == has_check and ended_count < RENEWAL_JOB_COUNT:
                 return stored
         return Claim(has_check, self.running_count)
+
+    def create_renewal(self) -> Claim | None:
+        """Return the answer to a request for a renewal, or None if that must wait for a verdict."""
+        return None if self._open_checks else self.create_claim()
 
     def needs_renewal(self) -> bool:
         """Return whether the member's scheduler should ask for the renewal of another gateway's claim."""

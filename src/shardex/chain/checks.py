@@ -89,6 +89,7 @@ class JudgeJobs(Request[list[Verdict]]):
     evidence: list[Evidence]
     has_reused_prefix: bool = False  # The replica then keeps the KV caches, for the checks of later turns.
     age_s: float = 0.0  # The time since the gateway first requested these verdicts from any replica.
+    is_urgent: bool = False  # Their members get no job until the verdicts.
 
 
 class WithdrawJob(Message):

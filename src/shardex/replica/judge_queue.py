@@ -5,6 +5,7 @@ import bisect
 import collections
 import contextlib
 import itertools
+import math
 import sys
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -57,6 +58,7 @@ class Claim(NamedTuple):
     output: bytes
     compute_results: Callable[[Block, Sequence[tuple[JobInput, bytes]]], Sequence[Any]] = judge_jobs
     age_s: float = 0.0  # On arrival. A claim that another replica had queued precedes newer ones.
+    is_urgent: bool = False  # It precedes its model's other claims, and those of other models unless it is large.
 
     @property
     def size_bytes(self) -> int:
@@ -78,10 +80,14 @@ class _ModelQueue:
         self.claims: dict[int, collections.deque[Claim]] = {}  # By block index in round-robin order; oldest first.
         self.batch_slots = asyncio.Semaphore(LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count)
         self.emptied_at_s = 0.0
+        self.started_at_s = 0.0  # Of its latest batch; infinite while it waits for a core.
         self.queued_at_s: dict[bytes, float] = {}  # Of unanswered claims, by key, in order of arrival.
         # Of unanswered calls. A retry counts again, because it holds its own copy of the tensors.
         self.job_count = 0
         self.size_bytes = 0
+
+    def find_urgent_block(self) -> int | None:
+        return next((index for index, claims in self.claims.items() if claims and claims[0].is_urgent), None)
 
 
 class JudgeQueue:
@@ -107,6 +113,7 @@ class JudgeQueue:
         self._core_slots = asyncio.Semaphore(thread_count)
         self._executor = ThreadPoolExecutor(thread_count + MAX_EXTRA_THREAD_COUNT, "judge")
         self._queues: dict[str, _ModelQueue] = {}
+        self._urgent_queues: set[_ModelQueue] = set()  # They may have urgent claims that have not started.
         self._thread_count = thread_count
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending: dict[bytes, asyncio.Future[Any]] = {}
@@ -180,7 +187,9 @@ class JudgeQueue:
         self._pending[claim.key] = future = asyncio.get_running_loop().create_future()
         queue.queued_at_s[claim.key] = get_monotonic_s()
         claims = queue.claims.setdefault(claim.block_index, collections.deque())
-        bisect.insort(claims, claim, key=lambda each: queue.queued_at_s[each.key] - each.age_s)
+        bisect.insort(claims, claim, key=lambda each: (not each.is_urgent, queue.queued_at_s[each.key] - each.age_s))
+        if claim.is_urgent and not queue.is_large:
+            self._urgent_queues.add(queue)
         return future
 
     def _pop_future(self, claim: Claim) -> asyncio.Future[Any]:
@@ -195,13 +204,24 @@ class JudgeQueue:
         await asyncio.sleep(compute_batch_delay_s(get_monotonic_s() - queue.emptied_at_s))
         while queue.claims:
             await queue.batch_slots.acquire()
+            queue.started_at_s = math.inf
+            while self._must_yield(queue):
+                await asyncio.sleep(MAX_BATCH_DELAY_S)
             await self._core_slots.acquire()
-            block_index = next(iter(queue.claims))
-            claims = queue.claims.pop(block_index)
+            urgent_index = queue.find_urgent_block()
+            block_index = next(iter(queue.claims)) if urgent_index is None else urgent_index
+            claims, queue.started_at_s = queue.claims.pop(block_index), get_monotonic_s()
             self._start_task(self._run_in_slots(queue, _take_batch(claims, queue.max_batch_size_bytes)))
             if claims:
                 queue.claims[block_index] = claims
         queue.emptied_at_s = get_monotonic_s()
+
+    def _must_yield(self, queue: _ModelQueue) -> bool:
+        """A model whose batch has run for TIME_SLICE_S may be waiting for a download, and holds up no other."""
+        self._urgent_queues = {each for each in self._urgent_queues if each.find_urgent_block() is not None}
+        min_started_at_s = get_monotonic_s() - TIME_SLICE_S
+        is_other_urgent = any(each.started_at_s > min_started_at_s for each in self._urgent_queues)
+        return is_other_urgent and queue.find_urgent_block() is None
 
     async def _run_in_slots(self, queue: _ModelQueue, batch: list[Claim]) -> None:
         with contextlib.ExitStack() as core_slot:

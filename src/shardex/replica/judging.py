@@ -170,7 +170,9 @@ class Judge:
         manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
         key, job = compute_claim_key(receipt), evidence.create_job_input()
         compute_verdicts = self._judge_extensions if request.has_reused_prefix else self._judge_jobs
-        return Claim(key, manifest, receipt.block_index, job, evidence.output, compute_verdicts, request.age_s)
+        return Claim(
+            key, manifest, receipt.block_index, job, evidence.output, compute_verdicts, request.age_s, request.is_urgent
+        )
 
     async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:
         receipt = evidence.signed_receipt.receipt

@@ -1,7 +1,7 @@
 """The simulator's schedulers: moves, takeovers, adoption, and the claims that carry a window across them."""
 
 from shardex.audit.lag import Claim, LagWindow
-from shardex.gateway.scheduler.auditing.claims import RENEWAL_INTERVAL_S, UPDATE_INTERVAL_S
+from shardex.gateway.scheduler.auditing.claims import UPDATE_INTERVAL_S
 from shardex.testing.audit_simulation.world import Member, Process, World
 
 TAKEOVER_DELAYS_S = (1.0, 5.0)  # For a closed connection, and for a silent gateway.
@@ -84,21 +84,20 @@ class Gateways:
         return {member: claim for member, claim in claims.items() if claim}
 
     def _publish_claims(self, gateway_index: int) -> Process:
-        request_due_s, requested_members = 0.0, list[Member]()
+        requested_members: list[Member] = []
         while gateway_index not in self.down_indices:
             stored_row = self._rows[gateway_index]
-            kept_row = {key: claim for key, claim in stored_row.items() if key not in requested_members}
-            row = self._create_row(gateway_index, kept_row)
-            if members := [each for each in self._members if row.get(each) != kept_row.get(each)] + requested_members:
-                self._write_row(gateway_index, row, list(dict.fromkeys(members)))
+            row = self._create_row(gateway_index, stored_row)
+            renewals = {
+                member: claim
+                for member in requested_members
+                if member.scheduler_index != gateway_index and (claim := member.windows[gateway_index].create_renewal())
+            }
+            if members := [each for each in self._members if each in renewals or row.get(each) != stored_row.get(each)]:
+                self._write_row(gateway_index, row | renewals, members)
             if not (counted_members := [member for member, claim in row.items() if not claim.is_exclusive]):
                 break
-            requested_members = []
-            if self._world.now_s >= request_due_s:
-                requested_members = [
-                    each for each in counted_members if each.windows[each.scheduler_index].needs_renewal()
-                ]
-                request_due_s = self._world.now_s + RENEWAL_INTERVAL_S * bool(requested_members)
+            requested_members = [each for each in counted_members if each.windows[each.scheduler_index].needs_renewal()]
             yield UPDATE_INTERVAL_S + MIRROR_DELAY_S * bool(requested_members)
         self._publishing_indices.remove(gateway_index)
 

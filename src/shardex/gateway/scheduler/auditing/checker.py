@@ -193,11 +193,14 @@ class Checker:
     async def _judge_job(
         self, model: Model, evidence: Evidence, is_random: bool, has_reused_prefix: bool = False
     ) -> Verdict:
-        verdict = await self._judges.judge_job(model, evidence, has_reused_prefix)
+        member_id = evidence.signed_receipt.receipt.member_id
+        is_urgent = self._directory.get_member(member_id).lag.is_blocked_by(
+            get_check_id(evidence.signed_receipt.receipt)
+        )
+        verdict = await self._judges.judge_job(model, evidence, has_reused_prefix, is_urgent)
         if verdict.is_mismatch and not evidence.signed_receipt.signature:
             verdict = await self._judge_signed_job(model, evidence, has_reused_prefix)
         self._writer.count_checks(replica_check_count=int(is_random), escalation_count=int(not is_random))
-        member_id = evidence.signed_receipt.receipt.member_id
         if verdict.is_mismatch:
             self._directory.mark_convicted(member_id)
         elif verdict.score > model.manifest.content.contract.tolerance_floor / 2:
@@ -213,6 +216,6 @@ class Checker:
         try:
             signed_receipt = await request_signature(self._relay, member, receipt, self._identity)
             signed = Evidence(signed_receipt, evidence.input, evidence.output)
-            return await self._judges.judge_job(model, signed, has_reused_prefix)
+            return await self._judges.judge_job(model, signed, has_reused_prefix, is_urgent=True)
         finally:
             member.lag.resolve_check(pause_id)

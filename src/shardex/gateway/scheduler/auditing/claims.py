@@ -32,7 +32,7 @@ from shardex.store.interface import Selector
 from shardex.tasks import run_periodically, run_together
 
 UPDATE_INTERVAL_S = 0.2
-RENEWAL_INTERVAL_S = 0.5  # The least time between two requests for renewals.
+REQUEST_TIMEOUT_S = 4.0  # An unanswered request for a renewal is then repeated.
 IDLE_POLL_INTERVAL_S = 2.0  # Of the log of a gateway whose claims only count running jobs.
 _OWNER_CLAIM = Claim(is_exclusive=True)
 
@@ -60,7 +60,8 @@ class Claims:
         self._other_claims: dict[tuple[str, str], Claim] = {}  # On owned members, by member ID and writer ID.
         self._requested_ids: set[str] = set()  # The members whose claim another gateway has asked to renew.
         self._is_mirror_stale = True
-        self._request_due_s = self._idle_poll_due_s = 0.0
+        self._asked_at_s: dict[str, float] = {}  # Of this gateway's unanswered requests, by member ID.
+        self._idle_poll_due_s = 0.0
         self._write_lock = asyncio.Lock()
         self._pending_claims: dict[object, dict[str, bool]] = {}  # Of each waiting `claim_members`, by member ID.
         self._ownership.add_listener(lambda member_id, _: self._apply_ownership(member_id))
@@ -122,11 +123,11 @@ class Claims:
 
     def _create_own_claims(self) -> dict[str, Claim]:
         members = [each for each in {*self._departed_members, *self._list_checked_members()} if not self.is_owned(each)]
-        claims = {}
-        for member in members:
-            is_requested = member.member_id in self._requested_ids
-            if claim := member.lag.create_claim(None if is_requested else self._rows.get_own_claim(member.member_id)):
-                claims[member] = claim
+        claims = {
+            member: claim
+            for member in members
+            if (claim := member.lag.create_claim(self._rows.get_own_claim(member.member_id)))
+        }
         self._departed_members = set(claims)
         return dict.fromkeys(self._owned_members, _OWNER_CLAIM) | {key.member_id: each for key, each in claims.items()}
 
@@ -145,20 +146,31 @@ class Claims:
                 for member_id in sorted(claims.keys() | self._rows.claims.keys())
                 if claims.get(member_id) != self._rows.get_own_claim(member_id)
             }
-            if get_monotonic_s() >= self._request_due_s and (member_ids := self._list_outdated_ids()):
-                self._request_due_s = get_monotonic_s() + RENEWAL_INTERVAL_S
-                changes |= dict.fromkeys(member_ids, _OWNER_CLAIM)
-            requested_ids, self._requested_ids = self._requested_ids, set()
-            changes |= {each: claims[each] for each in sorted(requested_ids & claims.keys())}
+            renewals = self._take_renewals()
             try:
-                await self._rows.write_claims(changes)
+                await self._rows.write_claims(changes | renewals | dict.fromkeys(self._take_requests(), _OWNER_CLAIM))
             except UnavailableError:
-                self._requested_ids |= requested_ids
+                self._requested_ids.update(renewals)
                 raise
             await self._rows.include_own_writes()  # For `has_claim`.
 
-    def _list_outdated_ids(self) -> list[str]:
-        return sorted({each for each, _ in self._other_claims if self._owned_members[each].lag.needs_renewal()})
+    def _take_renewals(self) -> dict[str, Claim]:
+        """Return the answers to the requests that need not wait for a verdict."""
+        members = [each for each in self._departed_members if each.member_id in self._requested_ids]
+        renewals = {each.member_id: claim for each in members if (claim := each.lag.create_renewal())}
+        self._requested_ids = {each.member_id for each in members} - renewals.keys()
+        return dict(sorted(renewals.items()))
+
+    def _take_requests(self) -> list[str]:
+        """Return the owned members for which to ask for renewals."""
+        now_s = get_monotonic_s()
+        self._asked_at_s = {
+            key: time_s for key, time_s in self._asked_at_s.items() if time_s > now_s - REQUEST_TIMEOUT_S
+        }
+        unasked_ids = {member_id for member_id, _ in self._other_claims} - self._asked_at_s.keys()
+        member_ids = sorted(each for each in unasked_ids if self._owned_members[each].lag.needs_renewal())
+        self._asked_at_s.update(dict.fromkeys(member_ids, now_s))
+        return member_ids
 
     async def _remove_void_claims(self) -> None:
         now_s, member_ids = get_monotonic_s(), collections.defaultdict[str, list[str]](list)  # By writer ID.
@@ -206,6 +218,7 @@ class Claims:
         self, member: MemberState, writer_id: str, claim: Claim | None, is_recent: bool = False
     ) -> None:
         member.lag.apply_claim(writer_id, claim, is_recent)
+        self._asked_at_s.pop(member.member_id, None)
         if claim is None:
             self._other_claims.pop((member.member_id, writer_id), None)
         else:

@@ -78,6 +78,9 @@ MAX_VERDICT_DELAY_S = 0.5
 SLOW_HOLDER_BACKOFF_S = 30.0
 MAX_BACKLOG_RATIO = 4  # A call times out at a holder whose backlog is this many times that of another.
 MAX_SPARE_COUNT = 8  # Per block.
+# A backlog is reported late, so every waiting call would move to the same idle replica. A gateway moves none to one
+# that has this much of its calls.
+MAX_UNANSWERED_SIZE_BYTES = 2 << 20
 _POLL_INTERVAL_S = 0.2
 _MAX_TIMEOUT_DOUBLING_COUNT = 6
 _MAX_TIMEOUT_EXTENSION_FACTOR = 8
@@ -103,7 +106,7 @@ class Judges:
         self._pool = ConnectionPool(endpoint, Role.REPLICA)
         self.prober = ServiceProber(registry, Role.REPLICA, self._pool.connections, GetBacklog())
         self.status = ReplicaStatus(registry, self._pool.connections)
-        self._spare_turns = itertools.count()
+        self._unanswered_bytes = collections.Counter[str]()  # By replica ID.
         self._failing_ids: set[str] = set()
         self._call_slots: dict[str, asyncio.Semaphore] = collections.defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
@@ -116,11 +119,13 @@ class Judges:
     def close(self) -> None:
         self._pool.close()
 
-    async def judge_job(self, model: Model, evidence: Evidence, has_reused_prefix: bool = False) -> Verdict:
+    async def judge_job(
+        self, model: Model, evidence: Evidence, has_reused_prefix: bool = False, is_urgent: bool = False
+    ) -> Verdict:
         """The only error is RevokedError, for the model or for the gateway that witnessed the receipt."""
         receipt = evidence.signed_receipt.receipt
         size_bytes = len(evidence.input) + len(evidence.output)
-        request = JudgeJobs([evidence], has_reused_prefix)
+        request = JudgeJobs([evidence], has_reused_prefix, is_urgent=is_urgent)
         (verdict,) = await self._call_holders(model, receipt.block_index, receipt.token_count, request, size_bytes)
         return verdict
 
@@ -232,6 +237,7 @@ class Judges:
                 is_queued = functools.partial(self._has_similar_backlog, replica_id, manifest_id, replica_ids)
                 conditions = _CallConditions(is_avoided, is_slow, is_queued)
                 request = _replace_age(request, get_monotonic_s() - requested_at_s)
+                self._unanswered_bytes[replica_id] += size_bytes
                 try:
                     result = await self._call_replica(
                         replica_id, manifest_id, request, size_bytes, scale * timeout_s, conditions
@@ -239,9 +245,12 @@ class Judges:
                 except OverloadedError:
                     is_overloaded |= replica_id in replica_ids
                     continue
+                finally:
+                    self._unanswered_bytes[replica_id] -= size_bytes
                 if result is not None:
                     return result
-            await asyncio.sleep(_RETRY_INTERVAL_S)
+            if not (is_overloaded and find_spare()):
+                await asyncio.sleep(_RETRY_INTERVAL_S)
         raise RevokedError(f"manifest_id={manifest_id} is revoked")
 
     def _list_judges(self, model: Model, block_index: int, token_count: int) -> list[str]:
@@ -249,7 +258,7 @@ class Judges:
         return self.status.list_fitting_replicas(holder_ids, model.manifest, block_index, token_count) or holder_ids
 
     def _select_spare(self, model: Model, block_index: int, token_count: int, holder_ids: list[str]) -> str | None:
-        """All gateways see the same backlogs, a second late, so the spares that keep up take turns."""
+        """A holder that does not answer has no say."""
         manifest, responses = model.manifest, self.prober.responses
         backlogs_s = [responses[each].get(manifest.manifest_id, 0.0) for each in holder_ids if each in responses]
         backlog_s = min(backlogs_s, default=0.0)
@@ -267,13 +276,8 @@ class Judges:
         # Each spare downloads the block, so a large one has a single spare.
         spare_ids = list(itertools.islice(candidate_ids, MAX_SPARE_COUNT if download_s < BACKLOG_STEP_S else 1))
         self.prober.record_use(spare_ids)
-        spare_ids = [
-            each
-            for each in spare_ids
-            if each not in self._failing_ids
-            and max(responses[each].values(), default=0.0) < backlog_s / MAX_BACKLOG_RATIO
-        ]
-        return spare_ids[next(self._spare_turns) % len(spare_ids)] if spare_ids else None
+        spare_ids = [each for each in spare_ids if self._has_room(each, backlog_s / MAX_BACKLOG_RATIO)]
+        return min(spare_ids, key=self._unanswered_bytes.__getitem__, default=None)
 
     def _is_avoided(self, replica_id: str, manifest_id: str, block_index: int) -> bool:
         """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
@@ -288,9 +292,16 @@ class Judges:
         """Return whether a call is past `due_at_s` while one of `remaining_ids`, or a spare, has no backlog."""
         if get_monotonic_s() <= due_at_s:
             return False
-        responses = (self.prober.responses[each] for each in remaining_ids if each in self.prober.responses)
-        has_idle_holder = any(max(each.values(), default=0.0) < MAX_VERDICT_DELAY_S for each in responses)
-        return has_idle_holder or find_spare() is not None
+        return any(self._has_room(each, MAX_VERDICT_DELAY_S) for each in remaining_ids) or find_spare() is not None
+
+    def _has_room(self, replica_id: str, max_backlog_s: float) -> bool:
+        backlogs_s = self.prober.responses.get(replica_id)
+        return (
+            backlogs_s is not None
+            and replica_id not in self._failing_ids
+            and self._unanswered_bytes[replica_id] < MAX_UNANSWERED_SIZE_BYTES
+            and max(backlogs_s.values(), default=0.0) < max_backlog_s
+        )
 
     def _has_similar_backlog(self, replica_id: str, manifest_id: str, replica_ids: list[str]) -> bool:
         """Return whether the replica reports a backlog of the model, and none of `replica_ids` a far shorter one."""
@@ -381,7 +392,7 @@ async def _send_call(
 def _replace_age(request: Request[ResultT], age_s: float) -> Request[ResultT]:
     if not isinstance(request, JudgeJobs):
         return request
-    return cast(Request[ResultT], JudgeJobs(request.evidence, request.has_reused_prefix, age_s))
+    return cast(Request[ResultT], replace(request, age_s=age_s))
 
 
 def _withdraw_unanswered_jobs(connection: Connection, request: object, call: asyncio.Future[ResultT]) -> None:
