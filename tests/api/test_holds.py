@@ -5,11 +5,13 @@ import asyncio
 import contextlib
 import json
 import re
+from unittest import mock
 
 import aiohttp
 import pytest
 
-from shardex.errors import RevokedError
+from shardex.errors import NoRouteError, RevokedError, UnavailableError
+from shardex.gateway.frontend.continuation import ContinuedChoice
 from shardex.proxy.events import EventJoiner
 from tests.api.chat_templates import ECHO_TOOL
 from tests.api.harness import (
@@ -325,3 +327,28 @@ async def test_abandoned_hold_pays_for_the_sent_tokens_and_draws_all(monkeypatch
     (record,) = await wait_until(lambda: exchange.final_records)
     assert {(job.credit, job.signed_receipt.receipt.token_count) for job in record.jobs} == {(1, 6)}
     assert exchange.engine.auditor.start_checks.called and exchange.engine.chains.close_attempt.called
+
+
+@pytest.mark.parametrize("received_count", [1, 3])
+async def test_stream_is_continued_if_its_front_end_is_lost_between_two_parts(
+    exchange, registry, session, closer, received_count
+):
+    body, joiner = BODY | {"stream": True, "max_tokens": 5}, EventJoiner()
+    request = asyncio.ensure_future(post_request(session, exchange.frontend, "/v1/completions", body, joiner))
+    (attempt := await exchange.wait_for_attempt(0)).emit_tokens(received_count)
+    response, events, start_attempt = await request, [], exchange.engine.chains.start_attempt
+    while len(events) < received_count:
+        events += remove_comments(joiner.add_bytes(await response.content.readany()))
+    attempt.emit_tokens(3 - received_count)
+    exchange.engine.chains.start_attempt = mock.AsyncMock(side_effect=NoRouteError("no member"))
+    with mock.patch.object(ContinuedChoice, "generate", side_effect=asyncio.CancelledError) as generate:
+        attempt.end(UnavailableError("the member has failed"))
+        await wait_until(lambda: generate.called)
+    exchange.engine.chains.start_attempt = start_attempt
+    joiner.interrupt_response()
+    resuming = asyncio.create_task(read_events(session, exchange.frontend, "/v1/completions", body, joiner))
+    (await exchange.wait_for_attempt(1)).emit_tokens(2)
+    *events, last_event, _ = events + remove_comments(await resuming)
+    credit = 5 * len(attempt.ticket.member_ids)
+    assert len(events) == 5 and sum(job["credit"] for job in json.loads(last_event[6:])["shardex"]["jobs"]) == credit
+    assert await read_net_credits(exchange, registry) == (credit, credit)

@@ -3,6 +3,7 @@
 - A hold's ID derives from the account and the client's key, so no other account can find or release it.
 - Its digest covers the route, the body, the manifest and the prompts. So a replay is decoded as the first response was.
 - The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
+- A part that has ended at the named scheduler is used only if no other has its continuation. It is then continued anew.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
   scheduler's site: with 421 before the first try, or by a closed connection after a later try or a continuation.
@@ -113,10 +114,14 @@ class HoldFinder:
         indexes = set(range(choice_count)) - cursor.ended_choices.keys()
         prefixes = tuple(cursor.scheduler_prefixes.values())
         named_ids = {each for each in self._list_gateway_ids() if each.startswith(prefixes)}
-        silent_ids = await self._ask_schedulers(held, named_ids, indexes)
+        interrupted_links: dict[int, SchedulerLink] = {}
+        silent_ids = await self._ask_schedulers(held, named_ids, indexes, interrupted_links)
         if not indexes <= held.links.keys():
             other_ids = {self._node.node_id, *self._coverage.count_chains(manifest)} - named_ids
-            await self._ask_schedulers(held, other_ids, indexes)
+            await self._ask_schedulers(held, other_ids, indexes, {})
+        for index, link in interrupted_links.items():
+            if index in cursor.positions and link.gateway_id.startswith(cursor.scheduler_prefixes[index]):
+                held.links.setdefault(index, link)
         if indexes & cursor.positions.keys() <= held.links.keys():
             return
         if not all(map(self._is_lost, silent_ids)):
@@ -133,7 +138,13 @@ class HoldFinder:
         outage = self._node.registry.outages.rows.get(gateway_id)
         return outage is not None and outage.cause in (OutageCause.SILENT, OutageCause.STOPPED)
 
-    async def _ask_schedulers(self, held: HeldRequest, gateway_ids: Collection[str], indexes: set[int]) -> set[str]:
+    async def _ask_schedulers(
+        self,
+        held: HeldRequest,
+        gateway_ids: Collection[str],
+        indexes: set[int],
+        interrupted_links: dict[int, SchedulerLink],
+    ) -> set[str]:
         """Return those that have not answered, unless all of `indexes` were found first."""
         silent_ids = set(gateway_ids)
         links = {each: link for each in gateway_ids if (link := self._links.get_link(each)).is_answering()}
@@ -149,8 +160,10 @@ class HoldFinder:
                         )
                         for lookup in done:
                             silent_ids.remove(gateway_id := lookups.pop(lookup))
-                            for index in indexes.intersection(lookup.result()):
-                                held.links.setdefault(index, links[gateway_id])
+                            found = lookup.result()
+                            for index in indexes.intersection(found.choice_indexes):
+                                found_links = interrupted_links if index in found.interrupted_indexes else held.links
+                                found_links.setdefault(index, links[gateway_id])
         finally:
             for lookup in lookups:
                 lookup.cancel()

@@ -76,7 +76,7 @@ class SchedulerLink:
         self._scheduler = scheduler
         self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
         self._earlier_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of attached streams, by ID.
-        self._lookups: dict[int, asyncio.Future[list[int]]] = {}  # Of holds, by stream ID.
+        self._lookups: dict[int, asyncio.Future[messages.HoldsFound]] = {}  # Of holds, by stream ID.
         self._get_tick_s = get_tick_s
         self._channel: Channel | None = None
         self._stream_ids = itertools.count(secrets.randbits(31) << 32)
@@ -145,8 +145,8 @@ class SchedulerLink:
             sink.on_written = None
             del self.streams[stream_id]
 
-    def find_holds(self, hold_id: bytes, request_digest: bytes) -> asyncio.Future[list[int]]:
-        """Return the indexes of the held choices. Cancel the future if the scheduler does not answer."""
+    def find_holds(self, hold_id: bytes, request_digest: bytes) -> asyncio.Future[messages.HoldsFound]:
+        """Cancel the future if the scheduler does not answer."""
         stream_id = next(self._stream_ids)
         self._lookups[stream_id] = lookup = asyncio.get_running_loop().create_future()
         lookup.add_done_callback(lambda _: self._lookups.pop(stream_id))
@@ -263,7 +263,7 @@ class SchedulerLink:
 
     def _complete_lookup(self, message: messages.HoldsFound) -> None:
         if (lookup := self._lookups.get(message.stream_id)) and not lookup.done():
-            lookup.set_result(message.choice_indexes)
+            lookup.set_result(message)
 
     def _confirm_record(self, stream_id: int, record: RequestRecord | None) -> None:
         if record and (future := self._awaited_records.pop(stream_id, None)):

@@ -288,7 +288,10 @@ class TokenStream:
             error = StreamInterruptedError(error)
         elif result.failure_kind is FailureKind.INTERNAL:
             error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
-        self._close(False, error)
+        if isinstance(error, StreamInterruptedError) and self._is_attached and self._ending and not self._ending.done():
+            self._is_interrupted = True  # The replayed tokens are sent first.
+        else:
+            self._close(False, error)
         self.sink.report_failure(None if self._choice.continuation else result.record)  # It lacks the earlier jobs.
         self._set_result(error)
 

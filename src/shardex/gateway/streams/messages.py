@@ -223,6 +223,7 @@ class EarlierRecord(StreamMessage):
 
 class HoldsFound(StreamMessage):
     choice_indexes: list[int]
+    interrupted_indexes: list[int]  # Those of them that have ended here, and may have been continued elsewhere.
 
 
 class FenceStream(StreamMessage):

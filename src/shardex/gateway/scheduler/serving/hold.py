@@ -5,6 +5,7 @@
 - A fenced or lost front end may still write the tokens that it has. So the stream is charged for the largest count of
   all front ends, and is closed only when no open one could exceed that. A replayed token is thus paid once.
 - A stream that was aborted, cancelled or failed is never replayed, because it has tokens that nobody will pay for.
+  The exception is one that failed after all its tokens were delivered: one more front end may attach, and continue it.
 
 For example, A was given 120 tokens and has acknowledged 100. The client attaches at B and leaves after 90. The record
 waits for A's close, which may say 120. Had B delivered all 200 tokens, it would not wait.
@@ -67,6 +68,8 @@ class Hold:
         self.account_id, self.manifest_id = opening.account_id, opening.manifest_id
         self.machine = StateMachine(HOLD_TRANSITIONS, HoldState.ATTACHED)
         self.sink: MessageSink | None = create_sink(self)  # Until the stream is both closed and recorded.
+        # The generation has failed, and its tokens are paid. Its front end may be lost before it continues the stream.
+        self.is_interrupted = False
         self.latest = Attachment(self, outbox, opening.stream_id)
         self._on_change, self._on_done = on_change, on_done
         self._sampling, self._continuation = opening.sampling, opening.continuation
@@ -132,7 +135,7 @@ class Hold:
             )
         )
         self._send_earlier_record()
-        self._apply_event(Event.ATTACH)
+        self._apply_event(Event.RELEASE if self.is_interrupted else Event.ATTACH)  # Each continuation is unpaid work.
         return self.latest
 
     def keep_earlier_record(self, message: messages.KeepEarlierRecord) -> None:
@@ -208,7 +211,9 @@ class Hold:
             self.latest.has_result = is_sent
             self._log_tokens()
             self._log.append(message)
-            if message.failure or (self._is_buffered and not is_sent):
+            is_paid = self.machine.state is HoldState.DELIVERED and message.record and not self._is_buffered
+            self.is_interrupted = bool(message.failure and is_paid)
+            if (message.failure and not is_paid) or (self._is_buffered and not is_sent):
                 self._apply_event(Event.RELEASE)
         return is_sent
 

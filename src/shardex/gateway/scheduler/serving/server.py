@@ -95,8 +95,9 @@ class StreamServer(SchedulerStatus):
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
         elif isinstance(message, messages.FindHolds):
-            indexes = list(self._holds.find_holds(message.hold_id, message.request_digest))
-            frontend.send(messages.HoldsFound(message.stream_id, indexes))
+            holds = self._holds.find_holds(message.hold_id, message.request_digest)
+            interrupted_indexes = [index for index, hold in holds.items() if hold.is_interrupted]
+            frontend.send(messages.HoldsFound(message.stream_id, list(holds), interrupted_indexes))
         elif isinstance(message, messages.AttachStream):
             self._attach_stream(frontend, message)
         elif isinstance(message, messages.ReleaseHolds):
