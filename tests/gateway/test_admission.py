@@ -309,3 +309,21 @@ def test_stall_within_the_first_token_deadline_refuses_nothing(simulate):
         simulation.core_count = core_count
         results += simulation.offer_load(25, duration_s, **options)
     assert compute_refused_share(results) == 0
+
+
+def test_frames_of_a_divided_route_keep_a_distance_although_they_return_together(simulate):
+    simulation = simulate(model_count=1, chain_count=1, core_count=8.0, round_trip_s=0.04)
+    for _ in range(250):
+        assert simulation.offer_request(prompt_token_count=1000, max_tokens=400)
+        simulation.advance_time(0.05)
+    simulation.advance_time(2)
+    (route,) = simulation.planner.routes.values()
+    route.members[1].added_delay_s = 0.1
+    simulation.advance_time(0.1)
+    route.members[1].added_delay_s, sent_times_s = 0.0, set()
+    for _ in range(1000):
+        simulation.advance_time(0.002)
+        sent_times_s.add(route.queue.sent_at_s)
+    gaps_s = [second - first for first, second in itertools.pairwise(sorted(sent_times_s))]
+    assert len(gaps_s) > 1.5 * 2 / (route.network_s + route.latency_s)
+    assert min(gaps_s) > 0.03

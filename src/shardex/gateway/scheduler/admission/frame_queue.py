@@ -2,6 +2,7 @@
 
 - A stream's step is due one interval after its previous one was sent, so pacing never slows a stream further.
 - A frame takes every waiting step along, up to the token budget. Frames that were apart therefore merge.
+- Where the budget divides the steps, their frames keep a distance. A member merges those that queue behind one delay.
 - A frame waits once more for a larger one that is in flight, or the two would never merge on a slow route.
 - A new stream or a short prompt joins the route's next frame.
 """
@@ -43,12 +44,12 @@ class FrameQueue(Generic[StepT]):
         self._held_until_s = min(latest_s, self._first_start_s + 3 * interval_s)
         return now_s + _TIMER_RESOLUTION_S < self._held_until_s
 
-    def take_frame(self, now_s: float, max_step_count: int, hop_s: float) -> list[StepT]:
-        """Take the most urgent steps. The others wait for `hop_s`, or the first member would merge the two frames."""
+    def take_frame(self, now_s: float, max_step_count: int, gap_s: float) -> list[StepT]:
+        """Take the most urgent steps. The next frame leaves no sooner than after `gap_s`."""
         entries, self._entries, self._first_start_s, self.sent_at_s = self._entries, [], math.inf, now_s
-        self._held_until_s = -math.inf
+        self._held_until_s, self._blocked_until_s = -math.inf, now_s + gap_s
         if len(entries) > max_step_count:
             entries.sort(key=lambda entry: entry[0])
             entries, self._entries = entries[:max_step_count], entries[max_step_count:]
-            self._first_start_s, self._blocked_until_s = self._entries[0][0], now_s + hop_s
+            self._first_start_s = self._entries[0][0]
         return [step for _, step in entries]

@@ -21,7 +21,7 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 
 # Shares of the token interval.
 FILLED_STEP_SHARE = 0.25  # A chain whose streams take this long to compute is passed over while another has room.
-FRAME_BUDGET_SHARE = 0.35  # The token budget: more streams are divided among frames, which overlap along the chain.
+FRAME_BUDGET_SHARE = 0.25  # The token budget: more streams are divided among frames, which overlap along the chain.
 MAX_STEP_SHARE = 0.85  # No stream is admitted beyond it.
 TARGET_STEP_SHARE = 0.72  # Beyond it, the route is slow.
 REMOTE_TARGET_STEP_SHARE = 0.82  # Refusals would not shorten much of a remote route's delay.
@@ -34,6 +34,7 @@ STEP_SLACK_SHARE = 0.5  # A request's steps may use this much of it too, so a sh
 FILLED_JOB_COUNT = MAX_LAG_JOB_COUNT // 2  # The audit window keeps room for a failed neighbour's streams.
 # A stream waits for another frame once in this many tokens, since one with a relayed edge falls behind it every time.
 _HOLD_TOKEN_COUNT = 50
+_FRAME_GAP_SHARE = 0.7  # Of an even distance. With the rest, a delayed frame need not delay those behind it.
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
 _MAX_FLOODING_COUNT = 2  # The prompts of more accounts are no flood: nearly every request would count as the first.
 _MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
@@ -208,7 +209,8 @@ class RouteLoad:
                     job.held_token_count = job.token_count
                 return []
         max_step_count = math.ceil(len(self.streams) / frame_count) + len(self.prompts)
-        return self.queue.take_frame(now_s, max(1, max_step_count), self.costs.pass_s + step_s / frame_count)
+        gap_s = max(self.costs.pass_s * frame_count + step_s, _FRAME_GAP_SHARE * self.pacing_interval_s) / frame_count
+        return self.queue.take_frame(now_s, max(1, max_step_count), gap_s if frame_count > 1 else 0.0)
 
     def compute_frame_s(self) -> float:
         """Return the time from sending a frame to its tokens, without the network's."""
