@@ -31,6 +31,7 @@ from shardex.gateway.scheduler.running.first_token import FirstTokenTotals
 from shardex.gateway.scheduler.running.growth import Growth
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
+from shardex.gateway.scheduler.running.selection_batches import SelectionBatches
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
 from shardex.gateway.scheduler.running.watchdog import FailoverCause, Watchdog
 from shardex.node.runtime import Node
@@ -75,6 +76,7 @@ class Chains:
         self.prefixes = RetainedPrefixes(node, directory)
         self.resumption = Resumption(node, router)
         self.growth = Growth(node, directory, auditor.judges.status)
+        self.selections = SelectionBatches(auditor.judges.select_tokens)
         self.watchdog = Watchdog(directory, router, admission.planner, self._jobs)
         self._outbox = FrameOutbox()
         # Only the process that relayed an edge reads its copy.

@@ -377,7 +377,7 @@ class Generation:
             raise
 
     async def _call_replica(self, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
-        return await self._chains.auditor.judges.select_tokens(self._model, states, selections)
+        return await self._chains.selections.select_tokens(self._model, states, selections)
 
     async def _replay_tokens(self, token_ids: list[int]) -> list[int]:
         """Return the confirmed tokens, then the replicas' own for `token_ids`, at least to the first mismatch."""
