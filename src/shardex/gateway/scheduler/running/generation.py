@@ -22,7 +22,6 @@ from shardex.gateway.request import (
     GenerationRequest,
     OutputSink,
 )
-from shardex.gateway.scheduler.admission.route_load import Reservation
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
@@ -83,10 +82,6 @@ class Generation:
         self._billing: Billing | None = None  # From the start of `run` until the last record.
         self._renewal_task: asyncio.Task[None] | None = None  # While a fence has taken the reservation.
 
-    @functools.cached_property
-    def _job(self) -> Reservation:
-        return self._chains.admission.get_reservation(self.request)
-
     def abort(self, error: ShardexError) -> None:
         self._policy.abort(error)
         self._sink.abort(error)
@@ -104,7 +99,7 @@ class Generation:
 
     async def run(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> RequestRecord:
         """Return or raise once the committed jobs are durable. Call `release_capacity` before waiting for a client."""
-        sink = self._sink
+        sink, self._job = self._sink, self._chains.admission.get_reservation(self.request)
         sink.has_convicted_tokens = self._has_convicted_tokens
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
         self._billing = billing
@@ -347,7 +342,8 @@ class Generation:
         self._chains.trust.require(self.request.manifest)
         if not self.request.selector:
             self._chains.admission.record_token(self._job, attempt.issued_at_s)
-        self._report_start()
+        if not self._is_started:
+            self._report_start()
         self.token_ids.append(token_id)
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
