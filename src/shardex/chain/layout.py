@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from shardex.manifest.schema import Manifest
 from shardex.model.job import VALUE_SIZE_BYTES, get_trace_size_bytes, list_row_sizes_bytes
+from shardex.model.job_layout import BlockLayout
 from shardex.model.kernels.program import PAGE_LENGTH
 from shardex.model.layout import compute_kv_size_bytes
 
@@ -35,6 +36,7 @@ class ChainLayout:
         self._manifest = manifest
         architecture = manifest.architecture
         self.block_count = len(manifest.blocks)
+        self.last_block = BlockLayout(manifest, self.block_count - 1)
         self.has_experts = architecture.experts is not None
         hidden_size_bytes = architecture.hidden_size * VALUE_SIZE_BYTES
         self.row_sizes_bytes = list_row_sizes_bytes(manifest)

@@ -35,7 +35,6 @@ from shardex.gateway.scheduler.running.policy import (
     RequestState,
 )
 from shardex.ledger.records import RequestRecord
-from shardex.model.job_layout import BlockLayout
 from shardex.model.selection import SelectedToken, Selection
 from shardex.tasks import start_task
 
@@ -362,9 +361,8 @@ class Generation:
     async def _select_token(self, attempt: Attempt, row: bytes, latency_s: float) -> int:
         # Admission must not count the wait for a replica or a mask.
         self._chains.admission.record_token(self._job, get_monotonic_s() - latency_s)
-        selector = self.request.selector
+        selector, layout = self.request.selector, self._model.layout.last_block
         assert selector
-        layout = BlockLayout(self.request.manifest.content, self._model.layout.block_count - 1)
         (state,), plain_token_id = layout.read_output_states(row), layout.view_output_tokens(row).item()
         try:
             return await selector.select_token(self._call_replica, state, plain_token_id, self.token_ids)
