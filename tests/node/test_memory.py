@@ -1,8 +1,14 @@
+import asyncio
+import itertools
 import platform
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
+
+from shardex.node import memory
+from tests.virtual_time import run_in_virtual_time
 
 # Prints the bytes of RSS that remain after a thread has freed a 6 MiB buffer and the heap has been trimmed.
 PROGRAM = """
@@ -28,3 +34,19 @@ print(asyncio.run(measure_growth_bytes()))
 def test_trimming_releases_memory_that_a_thread_has_freed():
     growth_bytes = int(subprocess.check_output([sys.executable, "-c", PROGRAM], timeout=60))
     assert growth_bytes < 1 << 20
+
+
+@run_in_virtual_time
+async def test_collection_interval_follows_the_amount_of_garbage(monkeypatch):
+    loop, garbage_counts = asyncio.get_running_loop(), iter([0, 40_000, 1_000_000, 5000])
+    times_s = [loop.time()]
+
+    def collect_garbage():
+        times_s.append(loop.time())
+        return next(garbage_counts, 0)
+
+    monkeypatch.setattr(memory, "gc", mock.Mock(collect=collect_garbage))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(memory.collect_garbage_periodically(), 1000)
+    intervals_s = [later_s - earlier_s for earlier_s, later_s in itertools.pairwise(times_s)]
+    assert intervals_s == pytest.approx([60, 600, 150, 60, 120])

@@ -6,7 +6,9 @@ import gc
 from typing import NoReturn
 
 TRIM_INTERVAL_S = 30.0
-COLLECTION_INTERVAL_S = 60.0
+MIN_COLLECTION_INTERVAL_S = 60.0
+MAX_COLLECTION_INTERVAL_S = 600.0
+TARGET_GARBAGE_COUNT = 10_000  # Unreachable objects per collection.
 _MMAP_THRESHOLD_BYTES = 8 << 20
 _M_ARENA_MAX = -8  # From glibc's malloc.h.
 _MAX_ARENA_COUNT = 1
@@ -43,7 +45,12 @@ async def trim_heap_periodically() -> NoReturn:
 
 
 async def collect_garbage_periodically() -> NoReturn:
-    """The collector's threshold counts objects, not bytes. A gateway's lets thousands of closed connections stay."""
+    """The collector's threshold counts objects, not bytes. A gateway's lets thousands of closed connections stay.
+
+    A collection pauses a gateway with 500 streams for about 0.3 s, so it is rare while it finds little garbage.
+    """
+    interval_s = MIN_COLLECTION_INTERVAL_S
     while True:
-        await asyncio.sleep(COLLECTION_INTERVAL_S)
-        gc.collect()
+        await asyncio.sleep(interval_s)
+        interval_s *= TARGET_GARBAGE_COUNT / (gc.collect() or 1)
+        interval_s = min(MAX_COLLECTION_INTERVAL_S, max(MIN_COLLECTION_INTERVAL_S, interval_s))
