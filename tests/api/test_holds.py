@@ -11,6 +11,7 @@ import aiohttp
 import pytest
 
 from shardex.errors import NoRouteError, RevokedError, UnavailableError
+from shardex.gateway.frontend.connections import read_acknowledgement_age_s
 from shardex.gateway.frontend.continuation import ContinuedChoice
 from shardex.proxy.events import EventJoiner
 from tests.api.chat_templates import ECHO_TOOL
@@ -217,6 +218,31 @@ async def test_stream_is_not_resumed_from_another_generation_with_its_key(gatewa
         asyncio.get_running_loop().call_later(1, scheduler.engine.unblocked.set)
         async with post_request(session, second, "/v1/completions", COMPLETION, client) as response:
             assert (response.status, (await response.json())["error"]["code"]) == (404, "hold_not_found")
+
+
+async def test_hold_of_an_earlier_part_is_not_attached_to(gateways, session):
+    scheduler, first, second = gateways
+    scheduler.engine.scripts = [[501, BLOCK, 502]]
+    async with start_stream(session, first) as (_, joiner):
+        joiner.add_bytes(b"id: 0:2.lostnode\n\n")  # The token of a continuation.
+        async with post_request(session, second, "/v1/completions", COMPLETION, joiner) as refusal:
+            assert refusal.status == 404 and not scheduler.api._scheduler._holds.attached_count
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+async def test_held_stream_is_continued_only_for_a_client_that_acknowledges(monkeypatch, gateways, session, is_cut_off):
+    scheduler, first, _ = gateways
+    scheduler.engine.scripts = [[501, BLOCK], [BLOCK]]
+    async with start_stream(session, first) as (response, _):
+        await asyncio.sleep(0.7)
+        (request,) = first.api.drain._requests.values()
+        assert 0.5 < read_acknowledgement_age_s(request) < 60
+        if is_cut_off:
+            monkeypatch.setattr("shardex.gateway.frontend.streaming.read_acknowledgement_age_s", lambda _: 1.0)
+        (await wait_for_link(first, scheduler))._channel.close()
+        assert await response.content.readany() == b": keep-alive\n\n"
+        await (asyncio.sleep(0.5) if is_cut_off else wait_until(lambda: len(scheduler.engine.requests) > 1))
+        assert len(scheduler.engine.requests) == 2 - is_cut_off
 
 
 async def test_only_its_account_releases_a_hold(gateways, session):

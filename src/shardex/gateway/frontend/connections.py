@@ -11,6 +11,7 @@ import heapq
 import ipaddress
 import itertools
 import socket
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -27,6 +28,7 @@ GRACE_PERIOD_S = 2.0
 MAX_KEYLESS_REQUESTS_PER_S = 100
 MAX_UNSENT_SOCKET_SIZE_BYTES = 32768  # The kernel would otherwise hold megabytes of tokens, which count as sent.
 _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # Linux's value, which conda-forge's Python lacks.
+_TCPI_LAST_ACK_RECV_OFFSET = 56  # In Linux's `struct tcp_info`.
 _IPV6_PREFIX_LENGTH = 64  # One subscriber usually owns the whole prefix.
 
 
@@ -154,6 +156,15 @@ class LimitedListener(Listener):
 def get_descriptor(request: web.Request) -> int:
     connection = request.get_extra_info("socket")
     return connection.fileno() if connection else -1
+
+
+def read_acknowledgement_age_s(request: web.Request) -> float:
+    """Return the time since the client's machine sent a TCP acknowledgement. Only Linux reports it; otherwise 0."""
+    if sys.platform != "linux" or get_descriptor(request) < 0:
+        return 0.0
+    connection = request.get_extra_info("socket")
+    tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_LAST_ACK_RECV_OFFSET + 4)
+    return int.from_bytes(tcp_info[_TCPI_LAST_ACK_RECV_OFFSET:], sys.byteorder) / 1000
 
 
 def _get_address_prefix(host: str) -> str:

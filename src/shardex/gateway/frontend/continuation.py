@@ -140,6 +140,8 @@ class ContinuedChoice:
     async def _try_scheduler(self, link: SchedulerLink) -> Result:
         """A failure is a refusal only if it has changed nothing."""
         choice, sink = self._choice, self._sink
+        if choice.hold and link.is_reachable():  # A client that has resumed elsewhere would pay for both streams.
+            await sink.confirm_client()
         paid_count = choice.continuation.paid_count if choice.continuation else 0
         token_ids, sent_count = list(sink.output.token_ids), sink.sent_count
         sending = start_task(_send_earlier_record(link, choice.hold, paid_count, _list_part_records(choice)))

@@ -54,6 +54,10 @@ class ResponseCursor:
     def has_events(self) -> bool:
         return bool(self.positions or self.ended_choices)
 
+    def is_past_part(self, index: int, scheduler_id: str, paid_count: int) -> bool:
+        """Return whether another scheduler has sent tokens of the choice beyond the `paid_count` before this part."""
+        return paid_count < self.positions.get(index, 0) and not scheduler_id.startswith(self.scheduler_prefixes[index])
+
     def require_choice_count(self, choice_count: int) -> None:
         if max([*self.positions, *self.ended_choices], default=0) >= choice_count or (
             len(self.ended_choices) == choice_count

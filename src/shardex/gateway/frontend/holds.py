@@ -3,6 +3,7 @@
 - A hold's ID derives from the account and the client's key, so no other account can find or release it.
 - Its digest covers the route, the body, the manifest and the prompts. So a replay is decoded as the first response was.
 - The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
+- A scheduler that was cut off may still hold an earlier part. Its further tokens would be unpaid, so it is ignored.
 - A part that has ended at the named scheduler is used only if no other has its continuation. It is then continued anew.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
@@ -161,9 +162,10 @@ class HoldFinder:
                         for lookup in done:
                             silent_ids.remove(gateway_id := lookups.pop(lookup))
                             found = lookup.result()
-                            for index in indexes.intersection(found.choice_indexes):
+                            for index in indexes.intersection(found.paid_counts):
                                 found_links = interrupted_links if index in found.interrupted_indexes else held.links
-                                found_links.setdefault(index, links[gateway_id])
+                                if not held.cursor.is_past_part(index, gateway_id, found.paid_counts[index]):
+                                    found_links.setdefault(index, links[gateway_id])
         finally:
             for lookup in lookups:
                 lookup.cancel()

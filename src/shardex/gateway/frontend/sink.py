@@ -95,6 +95,10 @@ class ChoiceSink:
             self._write_events(is_last=True)
         self._on_end()
 
+    async def confirm_client(self) -> None:
+        if self._stream:
+            await self._stream.confirm_client()
+
     def stop_pausing(self) -> None:
         """The scheduler is lost, so this gateway itself pays for the queued tokens."""
         if self._stream:

@@ -13,7 +13,7 @@ from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.frontend.connections import get_descriptor
+from shardex.gateway.frontend.connections import get_descriptor, read_acknowledgement_age_s
 from shardex.gateway.frontend.errors import encode_error_event
 from shardex.gateway.frontend.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.frontend.responses import EventStreamResponse
@@ -23,6 +23,8 @@ POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
 PAUSE_POLL_INTERVAL_S = 0.02
 HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
+MAX_ACKNOWLEDGEMENT_AGE_S = 0.5  # A resuming client leaves only after a longer silence.
+CONFIRMATION_TIMEOUT_S = 2.0
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 
 
@@ -60,6 +62,16 @@ class EventStream:
     def has_begun(self) -> bool:
         """Whether the status is 200, whatever happens next."""
         return self._response.prepared or bool(self._queue)
+
+    async def confirm_client(self) -> None:
+        """Raise UnavailableError unless the client is connected. After a partition, its close arrives late."""
+        deadline_s = self._loop.time() + CONFIRMATION_TIMEOUT_S
+        if read_acknowledgement_age_s(self._request) > MAX_ACKNOWLEDGEMENT_AGE_S:
+            self.send_event(_KEEPALIVE_COMMENT)
+        while read_acknowledgement_age_s(self._request) > MAX_ACKNOWLEDGEMENT_AGE_S:
+            if self._loop.time() >= deadline_s:
+                raise UnavailableError(f"the client has acknowledged no byte for {CONFIRMATION_TIMEOUT_S:g} s")
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
 
     def stop_pausing(self) -> None:
         self._is_paused = lambda: False

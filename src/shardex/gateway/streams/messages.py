@@ -222,7 +222,7 @@ class EarlierRecord(StreamMessage):
 
 
 class HoldsFound(StreamMessage):
-    choice_indexes: list[int]
+    paid_counts: dict[int, int]  # By choice index: the tokens that precede its part. They are 0 unless it is continued.
     interrupted_indexes: list[int]  # Those of them that have ended here, and may have been continued elsewhere.
 
 

@@ -70,6 +70,7 @@ class Hold:
         self.sink: MessageSink | None = create_sink(self)  # Until the stream is both closed and recorded.
         # The generation has failed, and its tokens are paid. Its front end may be lost before it continues the stream.
         self.is_interrupted = False
+        self.paid_count = opening.continuation.paid_count if opening.continuation else 0  # By earlier parts.
         self.latest = Attachment(self, outbox, opening.stream_id)
         self._on_change, self._on_done = on_change, on_done
         self._sampling, self._continuation = opening.sampling, opening.continuation
@@ -139,7 +140,7 @@ class Hold:
         return self.latest
 
     def keep_earlier_record(self, message: messages.KeepEarlierRecord) -> None:
-        if self._continuation and self._continuation.paid_count == message.paid_count:
+        if message.paid_count == self.paid_count:
             self._earlier_record = message.record
             self._send_earlier_record()
 

@@ -97,7 +97,8 @@ class StreamServer(SchedulerStatus):
         elif isinstance(message, messages.FindHolds):
             holds = self._holds.find_holds(message.hold_id, message.request_digest)
             interrupted_indexes = [index for index, hold in holds.items() if hold.is_interrupted]
-            frontend.send(messages.HoldsFound(message.stream_id, list(holds), interrupted_indexes))
+            paid_counts = {index: hold.paid_count for index, hold in holds.items()}
+            frontend.send(messages.HoldsFound(message.stream_id, paid_counts, interrupted_indexes))
         elif isinstance(message, messages.AttachStream):
             self._attach_stream(frontend, message)
         elif isinstance(message, messages.ReleaseHolds):
