@@ -19,9 +19,9 @@ import numpy as np
 
 from benchmarks.blocks import SHAPES, create_block
 from shardex.model.arrays import allocate_huge_pages
+from shardex.model.cache_layout import compute_kv_size_bytes
 from shardex.model.execution.block import BlockStep
 from shardex.model.kernels.launch import load_kernels
-from shardex.model.layout import compute_kv_size_bytes
 from shardex.model.wire import encode_states
 
 CACHED_COUNT = 1260

@@ -102,7 +102,7 @@ async def test_waiting_rows_and_cache_stay_within_the_reservation(create_member,
     complete_step = job.complete_step
 
     def measure_step(*arguments):
-        cache_bytes = len(job.cache._pages) * job.cache.pool._page_size_bytes
+        cache_bytes = len(job.cache._pages) * job.cache.pool.page_size_bytes
         sizes_bytes.append(cache_bytes + sum(len(step.payload) for step in [job.running_step, *job.pending_steps]))
         return complete_step(*arguments)
 

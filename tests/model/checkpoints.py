@@ -11,6 +11,10 @@ from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForImageText
 from shardex.model.standin import write_standin
 
 ORIGINAL_LENGTH = {"original_max_position_embeddings": 64}
+RECURRENT_SETTINGS = {"head_dim": 40, "linear_num_key_heads": 2, "linear_num_value_heads": 6}
+RECURRENT_SETTINGS |= {"linear_key_head_dim": 20, "linear_value_head_dim": 24}
+RECURRENT_EXPERTS = {"num_experts": 20, "num_experts_per_tok": 4, "moe_intermediate_size": 56}
+RECURRENT_EXPERTS |= {"shared_expert_intermediate_size": 40}
 FAMILY_SETTINGS = {
     "mistral": {"sliding_window": 70},
     "mixtral": {"num_local_experts": 8, "num_experts_per_tok": 2},
@@ -40,6 +44,9 @@ FAMILY_SETTINGS = {
         "num_experts_per_tok": 4,
         "moe_intermediate_size": 56,
     },
+    "qwen3_next": RECURRENT_SETTINGS | RECURRENT_EXPERTS,
+    "qwen3_5_text": RECURRENT_SETTINGS | {"linear_num_value_heads": 2, "linear_value_head_dim": 72},
+    "qwen3_5_moe_text": RECURRENT_SETTINGS | RECURRENT_EXPERTS,
 }
 VOCABULARY_SIZE = 203
 
@@ -65,6 +72,10 @@ def write_checkpoint(directory: Path, config, dtype: torch.dtype = torch.float32
             parameter.data += torch.rand_like(parameter) - 0.5
         elif name.endswith("sinks"):
             parameter.data.uniform_(-2, 6)
+        elif name.endswith("A_log"):  # Heads remember from one position to thousands.
+            parameter.data.uniform_(-9, 2)
+        elif name.endswith("conv1d.weight"):
+            parameter.data.uniform_(-0.8, 0.8)
     for name, offsets in model.named_buffers():
         if name.endswith("e_score_correction_bias"):
             offsets.uniform_(-0.1, 0.1)

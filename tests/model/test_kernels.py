@@ -24,10 +24,11 @@ from shardex.manifest.schema import (
     SlidingWindow,
 )
 from shardex.model.arrays import BFLOAT16_DTYPE, REFERENCE_DTYPE
+from shardex.model.cache_layout import compute_kv_size_bytes
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels import launch, program
-from shardex.model.layout import MXFP4_SUFFIXES, OUTPUT_HEAD_NAME, compute_kv_size_bytes, get_tensor_shapes
+from shardex.model.layout import MXFP4_SUFFIXES, OUTPUT_HEAD_NAME, get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values, widen_values
 from shardex.model.reference import encode_tokens
 from shardex.model.sampling import sample_token

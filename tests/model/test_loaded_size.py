@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.manifest.schema import Architecture, BlockEntry, DenseLayers, Experts, FileEntry, Shard
+from shardex.manifest.schema import Architecture, BlockEntry, DenseLayers, Experts, FileEntry, Recurrence, Shard
 from shardex.model import layout
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
@@ -27,6 +27,7 @@ def create_architecture(family, layer_count, expert_count, has_tied_embeddings=F
         rope_theta=1e4,
         has_tied_embeddings=has_tied_embeddings,
         experts=Experts(expert_count, 1, True, 21, DenseLayers(75, (0, 2))) if FAMILIES[family].expert_names else None,
+        recurrence=Recurrence(2, 6, 10, 9, 4, (0, 1, 3)) if FAMILIES[family].recurrent_projections else None,
     )
 
 

@@ -19,17 +19,17 @@ from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
 from shardex.model.arrays import REFERENCE_DTYPE, Array, Matmul
+from shardex.model.cache_layout import compute_cache_size_bytes
 from shardex.model.execution.block import Block, KvCache
 from shardex.model.execution.drift import Drift, NoisyMatmul
-from shardex.model.execution.executor import MAX_PASS_ROW_COUNT
 from shardex.model.execution.head import MAX_BATCH_ROW_COUNT
 from shardex.model.execution.layer import MAX_TILE_ROW_COUNT
 from shardex.model.execution.matrix import MAX_SLICE_WEIGHT_COUNT
 from shardex.model.execution.routing import Router
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, list_row_sizes_bytes
-from shardex.model.kernels.program import pad_to_panels
-from shardex.model.layout import compute_kv_size_bytes, compute_loaded_size_bytes
+from shardex.model.kernels.program import MAX_PASS_ROW_COUNT, pad_to_panels
+from shardex.model.layout import compute_loaded_size_bytes
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
@@ -128,6 +128,12 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     weight_slice_size = min(MAX_SLICE_WEIGHT_COUNT + 64 * mlp_size, state_size * mlp_size)
     reference_size = position_count * position_size + tile_size + 2 * weight_slice_size
     kernel_size = min(position_count, MAX_PASS_ROW_COUNT) * (5 * state_size + 3 * mlp_size)
+    if recurrence := architecture.recurrence:  # The sketches of its norms, its convolution's arrays, and its state.
+        norm_count = len(entry.layers) * (2 * recurrence.key_head_count + recurrence.value_head_count)
+        reference_size += position_count * norm_count * SKETCH_SIZE // 2
+        reference_size += min(position_count, MAX_TILE_ROW_COUNT) * 7 * recurrence.channel_count
+        reference_size += 3 * recurrence.key_size * recurrence.value_width
+        kernel_size += min(position_count, MAX_PASS_ROW_COUNT) * 2 * pad_to_panels(recurrence.channel_count)
     if experts := architecture.experts:  # The logits of two runs, and the kernels' rows per active expert.
         reference_size += position_count * 4 * state_size  # Routing needs the whole sequence.
         reference_size += position_count * experts.count * (2 * (entry.stop_layer - entry.start_layer) + 8)
@@ -135,7 +141,7 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     if block_index == len(manifest.blocks) - 1:
         kernel_size += (2 * min(position_count, MAX_BATCH_ROW_COUNT) + 24) * architecture.vocabulary_size
         reference_size += 3 * min(MAX_SLICE_WEIGHT_COUNT, architecture.vocabulary_size * state_size)
-    kv_size_bytes = compute_kv_size_bytes(manifest, entry.stop_layer - entry.start_layer, position_count)
+    kv_size_bytes = compute_cache_size_bytes(manifest, entry.layers, position_count)
     return REFERENCE_DTYPE.itemsize * reference_size + VALUE_SIZE_BYTES * kernel_size + kv_size_bytes
 
 

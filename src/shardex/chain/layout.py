@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardex.manifest.schema import Manifest
+from shardex.model.cache_layout import compute_cache_size
 from shardex.model.job import VALUE_SIZE_BYTES, get_trace_size_bytes, list_row_sizes_bytes
 from shardex.model.job_layout import BlockLayout
-from shardex.model.kernels.program import PAGE_LENGTH
-from shardex.model.layout import compute_kv_size_bytes
+from shardex.model.kernels.program import PAGE_LENGTH, SNAPSHOT_INTERVAL
 
 MIN_MULTIPLICATIONS_PER_S = 5e8  # The slowest member for which timeouts allow.
 
@@ -43,15 +43,16 @@ class ChainLayout:
         self.prefill_step_token_count = max(
             1, min(MAX_PREFILL_STEP_TOKEN_COUNT, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)
         )
-        layer_counts = [block.stop_layer - block.start_layer for block in manifest.blocks]
-        kv_size_bytes = compute_kv_size_bytes(manifest, 1, PAGE_LENGTH) // PAGE_LENGTH
-        self._kv_sizes_bytes = [count * kv_size_bytes for count in layer_counts]
+        self._cache_sizes = [compute_cache_size(manifest, block.layers) for block in manifest.blocks]
+        # A prefix can be reused only in multiples of this many positions.
+        self.prefix_stride = SNAPSHOT_INTERVAL if architecture.recurrence else 1
         # The memory that one position takes in each block's KV cache and as evidence.
-        self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]
+        self.position_sizes_bytes = [size.position_bytes + 2 * hidden_size_bytes for size in self._cache_sizes]
         # The weights that each block multiplies for one position.
         self.parameter_counts = [architecture.count_parameters(block.layers) for block in manifest.blocks]
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
         # The multiplications of one query with one earlier position.
+        layer_counts = [architecture.count_attention_layers(block.layers) for block in manifest.blocks]
         self.attention_counts = [2 * count * architecture.head_count * architecture.head_size for count in layer_counts]
         # A request's limits and its admission need the same sizes, one after the other.
         self.list_job_sizes = functools.lru_cache(maxsize=_CACHED_SIZE_COUNT)(self._list_job_sizes)
@@ -67,9 +68,10 @@ class ChainLayout:
 
         A position is either a waiting input row or in the cache. Only the step that is being computed is both.
         """
-        kv_size_bytes, row_size_bytes = self._kv_sizes_bytes[block_index], self.row_sizes_bytes[block_index]
+        (fixed_bytes, kv_size_bytes), row_size_bytes = self._cache_sizes[block_index], self.row_sizes_bytes[block_index]
         return (
-            -(-token_count // PAGE_LENGTH) * PAGE_LENGTH * kv_size_bytes
+            fixed_bytes
+            + -(-token_count // PAGE_LENGTH) * PAGE_LENGTH * kv_size_bytes
             + waiting_count * max(0, row_size_bytes - kv_size_bytes)
             + min(waiting_count, self.prefill_step_token_count) * row_size_bytes
         )

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+from typing import get_args
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import (
@@ -12,6 +13,8 @@ from shardex.manifest.schema import (
     FileEntry,
     Manifest,
     NumericContract,
+    Recurrence,
+    RecurrentFamilyName,
     RopeScaling,
 )
 
@@ -29,6 +32,7 @@ MAX_EOS_TOKEN_COUNT = 64
 MAX_CREDIT_PER_TOKEN = 1_000_000
 
 _MXFP4_GROUP_SIZE = 32
+_EXPERT_FAMILY_NAMES = ("mixtral", "qwen3_moe", "gpt_oss", "glm4_moe", "qwen3_next", "qwen3_5_moe_text")
 _DIGEST_PATTERN = r"[0-9a-f]{64}"
 _NAME_PATTERN = r"[^\x00-\x1f\x7f-\x9f]{1,256}"
 # One path component that does not start with a dot, so a path cannot leave its directory.
@@ -90,10 +94,14 @@ def check_architecture(architecture: Architecture) -> None:
         check_range("experts.count", experts.count, 2, 512)
         check_range("experts.active_count", experts.active_count, 1, min(experts.count - 1, 32))
         check_range("experts.shared_size", experts.shared_size, 0, 1 << 18)
-    if (experts is None) == (architecture.family in ("mixtral", "qwen3_moe", "gpt_oss", "glm4_moe")):
+    if (experts is None) == (architecture.family in _EXPERT_FAMILY_NAMES):
         raise InvalidInputError(f"experts={experts!r:.200} does not fit family={architecture.family}")
     if dense_layers := architecture.dense_layers:
         _check_dense_layers(dense_layers, architecture.layer_count)
+    if ((recurrence := architecture.recurrence) is None) == (architecture.family in get_args(RecurrentFamilyName)):
+        raise InvalidInputError(f"recurrence={recurrence!r:.200} does not fit family={architecture.family}")
+    if recurrence:
+        _check_recurrence(recurrence, architecture.layer_count)
     for name in ("hidden_size", "intermediate_size") if architecture.family == "gpt_oss" else ():
         if (size := getattr(architecture, name)) % _MXFP4_GROUP_SIZE:
             raise InvalidInputError(f"{name}={size} is not a multiple of {_MXFP4_GROUP_SIZE}, as MXFP4 requires")
@@ -119,8 +127,24 @@ def _check_dense_layers(dense_layers: DenseLayers, layer_count: int) -> None:
     indices = dense_layers.layer_indices
     check_range("dense_layers.intermediate_size", dense_layers.intermediate_size, 1, 1 << 18)
     check_range("dense_layers.layer_indices count", len(indices), 1, layer_count)
+    _check_layer_indices("dense_layers.layer_indices", indices, layer_count)
+
+
+def _check_recurrence(recurrence: Recurrence, layer_count: int) -> None:
+    for name in ("key_head_count", "value_head_count", "key_size", "value_size"):
+        check_range(f"recurrence.{name}", getattr(recurrence, name), 1, 256)
+    check_range("recurrence.convolution_length", recurrence.convolution_length, 1, 16)
+    if recurrence.value_head_count % recurrence.key_head_count:
+        raise InvalidInputError(
+            f"recurrence.value_head_count={recurrence.value_head_count} is not a multiple of "
+            f"key_head_count={recurrence.key_head_count}"
+        )
+    _check_layer_indices("recurrence.layer_indices", recurrence.layer_indices, layer_count)
+
+
+def _check_layer_indices(name: str, indices: tuple[int, ...], layer_count: int) -> None:
     if not all(first < second for first, second in itertools.pairwise((-1, *indices, layer_count))):
-        raise InvalidInputError(f"dense_layers.layer_indices={indices!r:.200} must ascend within [0, {layer_count})")
+        raise InvalidInputError(f"{name}={indices!r:.200} must ascend within [0, {layer_count})")
 
 
 def _check_rope_scaling(scaling: RopeScaling) -> None:

@@ -15,9 +15,11 @@ _MAX_FLOOR_FACTOR = 5
 WireDtype = Literal["float32", "int16"]
 KvDtype = Literal["float32", "int16"]
 Quantization = Literal["q8", "q4"]
+RecurrentFamilyName = Literal["qwen3_next", "qwen3_5_text", "qwen3_5_moe_text"]
 FamilyName = Literal[
-    "llama", "mistral", "mixtral", "qwen2", "qwen3", "qwen3_moe", "phi3", "gemma3_text", "gpt_oss", "glm4_moe"
-]
+    "llama", "mistral", "mixtral", "qwen2", "qwen3", "qwen3_moe", "phi3", "gemma3_text", "gpt_oss", "glm4_moe",
+    RecurrentFamilyName,
+]  # fmt: skip
 DEFAULT_KV_DTYPE: KvDtype = "int16"  # Of a newly published model.
 
 
@@ -59,6 +61,30 @@ class Experts(Record, frozen=True, omit_defaults=True):
     dense_layers: DenseLayers | None = None
 
 
+class Recurrence(Record, frozen=True):
+    """The layers that have a gated delta-net instead of attention. In the others, attention has an output gate."""
+
+    key_head_count: int
+    value_head_count: int
+    key_size: int
+    value_size: int
+    convolution_length: int
+    layer_indices: tuple[int, ...]  # In ascending order.
+
+    @property
+    def value_width(self) -> int:
+        return self.value_head_count * self.value_size
+
+    @property
+    def channel_count(self) -> int:
+        """That of the queries, keys and values together."""
+        return 2 * self.key_head_count * self.key_size + self.value_width
+
+
+def _count_indices(indices: tuple[int, ...], layers: range) -> int:
+    return bisect_left(indices, layers.stop) - bisect_left(indices, layers.start)
+
+
 class Architecture(Record, frozen=True, omit_defaults=True):
     """A `default`, unlike a `default_factory`, is absent from the payload, so a new field changes no manifest's ID."""
 
@@ -79,6 +105,7 @@ class Architecture(Record, frozen=True, omit_defaults=True):
     experts: Experts | None = None
     attention_scale: float | None = None  # Of the scores, in place of `head_size ** -0.5`.
     rope_divisors: tuple[float, ...] | None = None  # Of the frequencies; one per pair of rotated channels.
+    recurrence: Recurrence | None = None
 
     @property
     def rotary_size(self) -> int:
@@ -96,9 +123,17 @@ class Architecture(Record, frozen=True, omit_defaults=True):
 
     def count_routed_layers(self, layers: range) -> int:
         """Return how many of `layers` have experts."""
-        indices = self.dense_layers.layer_indices if self.dense_layers else ()
-        dense_count = bisect_left(indices, layers.stop) - bisect_left(indices, layers.start)
+        dense_count = _count_indices(self.dense_layers.layer_indices, layers) if self.dense_layers else 0
         return len(layers) - dense_count if self.experts else 0
+
+    def count_recurrent_layers(self, layers: range) -> int:
+        return _count_indices(self.recurrence.layer_indices, layers) if self.recurrence else 0
+
+    def count_attention_layers(self, layers: range) -> int:
+        return len(layers) - self.count_recurrent_layers(layers)
+
+    def get_recurrence(self, layer_index: int) -> Recurrence | None:
+        return self.recurrence if self.count_recurrent_layers(range(layer_index, layer_index + 1)) else None
 
     def is_routed(self, layer_index: int) -> bool:
         return self.count_routed_layers(range(layer_index, layer_index + 1)) > 0
@@ -111,8 +146,12 @@ class Architecture(Record, frozen=True, omit_defaults=True):
 
     def count_parameters(self, layers: range) -> int:
         """Return the number of weights in the matrices of `layers` that a position is multiplied by."""
-        routed_count = self.count_routed_layers(layers)
-        row_count = len(layers) * 2 * self.head_size * (self.head_count + self.kv_head_count)
+        routed_count, attention_count = self.count_routed_layers(layers), self.count_attention_layers(layers)
+        row_count = attention_count * 2 * self.head_size * (self.head_count + self.kv_head_count)
+        if recurrence := self.recurrence:
+            recurrent_size = recurrence.channel_count + 2 * (recurrence.value_width + recurrence.value_head_count)
+            row_count += attention_count * self.head_size * self.head_count
+            row_count += (len(layers) - attention_count) * recurrent_size
         row_count += (len(layers) - routed_count) * 3 * self.get_mlp_size(is_routed=False)
         if experts := self.experts:
             active_size = experts.active_count * self.intermediate_size + experts.shared_size

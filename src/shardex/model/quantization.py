@@ -11,7 +11,7 @@ import numpy as np
 from shardex.manifest.schema import Quantization
 from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.kernels.program import GROUP_SIZE, MXFP4_VALUES
-from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, ROUTER_SUFFIXES
+from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, UNQUANTIZED_SUFFIXES
 
 Q8_DTYPE = np.dtype([("scale", "<f2"), ("codes", "i1", GROUP_SIZE)])
 # Byte `i` of the codes holds input `i` in its low half and input `i + 16` in its high half, each offset by 8.
@@ -29,7 +29,7 @@ def select_group_dtype(quantization: Quantization, name: str, shape: tuple[int, 
         return None
     if name in (EMBEDDING_NAME, OUTPUT_HEAD_NAME):
         return Q8_DTYPE  # With 4 bits, the output head loses far more accuracy than any other matrix.
-    if name.endswith(ROUTER_SUFFIXES):
+    if name.endswith(UNQUANTIZED_SUFFIXES):
         return None
     return Q8_DTYPE if quantization == "q8" else Q4_DTYPE
 

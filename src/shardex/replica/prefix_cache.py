@@ -16,10 +16,10 @@ from blake3 import blake3
 from shardex.audit.judge import SuspicionCallback, judge_extension, judge_jobs
 from shardex.audit.verdict import Verdict
 from shardex.clock import get_monotonic_s
+from shardex.model.cache_layout import compute_cache_size_bytes
 from shardex.model.execution.block import Block, KvCache
 from shardex.model.execution.streamed_block import StreamedBlock
 from shardex.model.job import JobInput
-from shardex.model.layout import compute_kv_size_bytes
 
 RETENTION_S = 3600.0  # A conversation's checks are about 12 turns apart.
 CHUNK_POSITION_COUNT = 16
@@ -67,11 +67,11 @@ class PrefixCache:
             common_count, key = max(((_count_common_positions(key, hashes), key) for key in keys), default=(0, b""))
             if (reused_count := min(common_count, max_count)) > 0:
                 cache.share_prefix(self._entries[key].cache, reused_count)
-                self.reused_position_count += reused_count
+                self.reused_position_count += cache.token_count
         verdict = judge_extension(block, job, edge, cache, on_suspicion)
         if not (verdict.is_mismatch or verdict.has_unverified_token):
-            layer_count = block.manifest.blocks[block.block_index].stop_layer - layout.start_layer
-            size_bytes = compute_kv_size_bytes(block.manifest, layer_count, cache.token_count)
+            layers = block.manifest.blocks[block.block_index].layers
+            size_bytes = compute_cache_size_bytes(block.manifest, layers, cache.token_count)
             entry = _Entry(cache, job.prompt_token_count, size_bytes, get_monotonic_s() + RETENTION_S)
             self._add_entry(hashes, entry, key, common_count)
         return verdict

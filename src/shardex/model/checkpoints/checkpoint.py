@@ -1,6 +1,7 @@
 """A Hugging Face model directory, checked and described without reading its weights."""
 
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,7 +9,7 @@ import msgspec
 import numpy as np
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import CHUNK_SIZE_BYTES, Quantization
+from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, Quantization
 from shardex.model.arrays import Array
 from shardex.model.checkpoints import safetensors_format
 from shardex.model.checkpoints.huggingface_config import ModelConfig, describe_missing_files, read_config, read_json
@@ -24,6 +25,7 @@ GGUF_LINK_NAME = "shardex-weights.gguf"  # In a directory from `gguf_input`.
 # Old checkpoints store this buffer; transformers ignores it and derives it from config.json.
 _IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
 _SCALE_SUFFIX = "_scale_inv"  # Follows the name of an FP8 matrix.
+_EXPERT_STACK_PARTS = {"gate_up_proj": ("gate_proj", "up_proj"), "down_proj": ("down_proj",)}
 _TEXT_MODEL_PREFIXES = ("language_model.", "model.language_model.", "lm_head.")  # In a multimodal checkpoint.
 
 
@@ -59,6 +61,9 @@ def open_checkpoint(directory: Path) -> Checkpoint:
     if FAMILIES[config.architecture.family].has_prediction_layer:
         prefix = f"model.layers.{config.architecture.layer_count}."
         tensors = {name: tensor for name, tensor in tensors.items() if not name.startswith(prefix)}
+    if config.architecture.recurrence:  # Like transformers, ignore the prediction layer.
+        tensors = dict(_split_expert_stacks(tensors, config.architecture))
+        tensors = {name: tensor for name, tensor in tensors.items() if not name.startswith("mtp.")}
     if config.fp8_block_shape:
         _attach_scales(tensors, config.fp8_block_shape)
     if config.architecture.has_tied_embeddings and EMBEDDING_NAME not in tensors and OUTPUT_HEAD_NAME in tensors:
@@ -138,6 +143,25 @@ def _locate_tensors(path: Path, allows_fp8: bool) -> list[StoredTensor]:
         for name, info in header.items()
         if not name.endswith(_IGNORED_TENSOR_SUFFIX)
     ]
+
+
+def _split_expert_stacks(
+    tensors: dict[str, StoredTensor], architecture: Architecture
+) -> Iterator[tuple[str, StoredTensor]]:
+    """Yield `tensors`, with one matrix per expert in place of Qwen3.5's tensors that hold all experts of a layer."""
+    expert_count = architecture.experts.count if architecture.experts else 0
+    for name, (extent, shape) in tensors.items():
+        module, _, kind = name.rpartition(".")
+        parts = _EXPERT_STACK_PARTS.get(kind, ()) if module.endswith(".mlp.experts") else ()
+        if not parts or len(shape) != 3 or shape[0] != expert_count or shape[1] % len(parts):
+            yield name, StoredTensor(extent, shape)
+            continue
+        for index, (expert_index, part) in enumerate(itertools.product(range(expert_count), parts)):
+            if (part_name := f"{module}.{expert_index}.{part}.weight") in tensors:
+                raise InvalidInputError(f"{extent.path}: tensor {part_name} is also in {name}")
+            size_bytes = extent.size_bytes // (expert_count * len(parts))
+            part_extent = extent._replace(offset=extent.offset + index * size_bytes, size_bytes=size_bytes)
+            yield part_name, StoredTensor(part_extent, (shape[1] // len(parts), shape[2]))
 
 
 def _attach_scales(tensors: dict[str, StoredTensor], block_shape: tuple[int, int]) -> None:

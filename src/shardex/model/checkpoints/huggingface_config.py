@@ -18,7 +18,7 @@ from shardex.manifest.limits import (
     check_eos_token_ids,
     check_range,
 )
-from shardex.manifest.schema import Architecture, DenseLayers, Experts, RopeScaling, SlidingWindow
+from shardex.manifest.schema import Architecture, DenseLayers, Experts, Recurrence, RopeScaling, SlidingWindow
 from shardex.model.families import FAMILIES
 from shardex.model.families.family import Family
 
@@ -40,7 +40,12 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
 _FAMILY_SETTING_NAMES = {name for family in FAMILIES.values() for name in family.setting_names}
 _UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model, with --quantize q8 or q4 to reduce its size"
 # The `model_type` of each supported multimodal model, and that of its text model.
-_TEXT_MODEL_TYPES = {"gemma3": "gemma3_text", "mistral3": "mistral"}
+_TEXT_MODEL_TYPES = {
+    "gemma3": "gemma3_text",
+    "mistral3": "mistral",
+    "qwen3_5": "qwen3_5_text",
+    "qwen3_5_moe": "qwen3_5_moe_text",
+}
 _MODEL_TYPES = ", ".join([*FAMILIES, *_TEXT_MODEL_TYPES])
 
 
@@ -95,13 +100,20 @@ class _Config(msgspec.Struct):
     use_sliding_window: bool = True
     sliding_window_pattern: Annotated[int, msgspec.Meta(ge=1)] = 1
     max_window_layers: int = 0
-    layer_types: list[Literal["full_attention", "sliding_attention"]] | None = None
+    layer_types: list[Literal["full_attention", "sliding_attention", "linear_attention"]] | None = None
+    full_attention_interval: Annotated[int, msgspec.Meta(ge=1)] = 4
+    linear_num_key_heads: int = 16
+    linear_num_value_heads: int = 32
+    linear_key_head_dim: int = 128
+    linear_value_head_dim: int = 128
+    linear_conv_kernel_dim: int = 4
     query_pre_attn_scalar: Annotated[float, msgspec.Meta(gt=0)] | None = None
     moe_intermediate_size: int = 0
     num_experts: int | None = None
     num_local_experts: int = 0
     n_routed_experts: int = 0
     n_shared_experts: int = 0
+    shared_expert_intermediate_size: int = 0
     first_k_dense_replace: int = 0
     decoder_sparse_step: Annotated[int, msgspec.Meta(ge=1)] = 1
     mlp_only_layers: frozenset[int] | None = None
@@ -206,10 +218,10 @@ def _extract_text_settings(settings: dict[str, Any]) -> dict[str, Any] | None:
         return None
     text_settings = msgspec.convert(settings.get("text_config"), dict[str, Any])
     inherited_names = ["eos_token_id", "quantization_config", "torch_dtype", "dtype", "shardex_block_count"]
-    if text_type == "mistral":  # Its text model may be of any type, and the outer model holds the output head.
+    if text_type != "gemma3_text":  # The outer model holds the output head.
         inherited_names.append("tie_word_embeddings")
-        if (stated_type := text_settings.get("model_type", text_type)) != text_type:
-            raise InvalidInputError(f"text_config.model_type={stated_type!r:.200} is not supported; expected mistral")
+    if text_type == "mistral" and (stated_type := text_settings.get("model_type", text_type)) != text_type:
+        raise InvalidInputError(f"text_config.model_type={stated_type!r:.200} is not supported; expected mistral")
     return {
         **text_settings,
         **{name: settings[name] for name in inherited_names if settings.get(name) is not None},
@@ -316,6 +328,23 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
         experts=experts,
         attention_scale=config.query_pre_attn_scalar and config.query_pre_attn_scalar**-0.5,
         rope_divisors=rope_divisors,
+        recurrence=_create_recurrence(config) if family.recurrent_projections else None,
+    )
+
+
+def _create_recurrence(config: _Config) -> Recurrence:
+    indices = range(config.num_hidden_layers)
+    if config.layer_types is None:
+        layer_indices = tuple(index for index in indices if (index + 1) % config.full_attention_interval)
+    else:
+        layer_indices = tuple(index for index in indices if config.layer_types[index] == "linear_attention")
+    return Recurrence(
+        config.linear_num_key_heads,
+        config.linear_num_value_heads,
+        config.linear_key_head_dim,
+        config.linear_value_head_dim,
+        config.linear_conv_kernel_dim,
+        layer_indices,
     )
 
 
@@ -331,7 +360,7 @@ def _create_experts(config: _Config, intermediate_size: int) -> Experts:
         config.num_experts or config.num_local_experts or config.n_routed_experts,
         config.num_experts_per_tok,
         config.norm_topk_prob,
-        config.n_shared_experts * intermediate_size,
+        config.shared_expert_intermediate_size or config.n_shared_experts * intermediate_size,
         DenseLayers(config.intermediate_size, dense_indices) if dense_indices else None,
     )
 
@@ -346,6 +375,9 @@ def _get_max_length(rope: _RopeParameters, config: _Config) -> int:
 
 def _create_window(config: _Config, family: Family, rope_theta: float | None, max_length: int) -> SlidingWindow | None:
     length, indices, settings = config.sliding_window, range(config.num_hidden_layers), msgspec.structs.asdict(config)
+    unsupported_type = "sliding_attention" if family.recurrent_projections else "linear_attention"
+    if unsupported_type in (config.layer_types or ()):
+        raise InvalidInputError(f"layer_types has {unsupported_type}, which model_type={config.model_type} lacks")
     if config.layer_types is None:
         layer_indices = tuple(index for index in indices if family.has_window(index, settings))
     elif len(config.layer_types) == len(indices):
@@ -363,6 +395,8 @@ def _parse_rope_parameters(parameters: dict[str, Any], config: _Config, family: 
     if (kind := parameters.get("rope_type", parameters.get("type", "default"))) not in kinds:
         raise InvalidInputError(f"rope_type={kind!r} is not supported; expected one of {', '.join(kinds)}")
     effective = {"partial_rotary_factor": config.partial_rotary_factor} | parameters
+    for name in ("mrope_section", "mrope_interleaved") if family.recurrent_projections else ():
+        effective.pop(name, None)  # In text, the three position IDs among which they select are equal.
     for name in ["short_factor", "long_factor", *([] if family.supports_partial_rope else ["partial_rotary_factor"])]:
         if kind != "longrope" and effective.get(name) not in (None, 1):
             raise InvalidInputError(f"{name} is supported only with rope_type=longrope")

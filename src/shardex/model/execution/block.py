@@ -12,7 +12,7 @@ from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_admissible
 from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unchecked
 from shardex.model.execution.drift import NoisyMatmul
-from shardex.model.execution.executor import MAX_PASS_ROW_COUNT, Executor, Segment
+from shardex.model.execution.executor import Executor, Segment
 from shardex.model.execution.head import Head
 from shardex.model.execution.kv_cache import KvCache
 from shardex.model.execution.layer import ReferenceRun, RunObserver, apply_layer
@@ -22,6 +22,7 @@ from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kernels.launch import load_kernels, release_workspace
+from shardex.model.kernels.program import MAX_PASS_ROW_COUNT
 from shardex.model.quantization import widen_values
 from shardex.model.wire import encode_states
 
@@ -94,11 +95,11 @@ class Block:
         context_length = self.manifest.architecture.context_length
         if capacity > context_length:
             raise TooLargeError(f"capacity={capacity} exceeds context_length={context_length}")
-        return KvCache(self._executor.pool, capacity)
+        return self._executor.create_cache(capacity)
 
     def release_spare_memory(self) -> None:
         """Return the free KV pages and the calling thread's workspace to the operating system."""
-        self._executor.pool.release_spare_granules()
+        self._executor.release_spare_pages()
         release_workspace()
 
     def run_steps(self, steps: Sequence[BlockStep]) -> list[bytes]:

@@ -6,11 +6,13 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Experts, Manifest
+from shardex.manifest.schema import Experts, Manifest, Recurrence
 from shardex.model.arrays import VALUE_DTYPE, Array
+from shardex.model.cache_layout import compute_chunk_layout, compute_kv_size_bytes
 from shardex.model.execution.kv_cache import KvCache
 from shardex.model.execution.matrix import Matrix
 from shardex.model.execution.page_pool import PagePool
+from shardex.model.execution.recurrent_cache import ChunkPools, RecurrentCache
 from shardex.model.execution.rope import get_rotation_table
 from shardex.model.execution.routing import extend_digests
 from shardex.model.execution.weights import LayerWeights, MlpWeights
@@ -19,10 +21,9 @@ from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kernels import program
 from shardex.model.kernels.launch import Program
-from shardex.model.kernels.program import PAGE_LENGTH, Operation, pad_to_panels
-from shardex.model.layout import compute_kv_size_bytes
+from shardex.model.kernels.program import MAX_PASS_ROW_COUNT, PAGE_LENGTH, Operation, RecurrentLayer, pad_to_panels
 
-MAX_PASS_ROW_COUNT = 256
+_MIN_PAGE_SIZE_BYTES = 4096  # For a block without attention, whose pages stay empty.
 _OVERREAD_COUNT = 8  # The positions of a rotation table that one vector load may span.
 _ACTIVATION_IDS = {"silu": program.SILU, "gelu_pytorch_tanh": program.GELU, "clamped_swiglu": program.CLAMPED_SWIGLU}
 
@@ -55,6 +56,12 @@ def _create_adjacent_products(matrices: Sequence[Matrix], source: int, target: i
         yield operation._replace(is_independent=index > 0)
 
 
+def _list_projections(layer: LayerWeights) -> list[Matrix]:
+    """Return the matrices that a layer applies to every row before it extends the caches."""
+    recurrence = layer.recurrence
+    return [layer.query, layer.key, layer.value, *((recurrence.strength, recurrence.step) if recurrence else ())]
+
+
 class Executor:
     """Its input is int16 rows if the layout's is, and otherwise float32 states."""
 
@@ -63,7 +70,7 @@ class Executor:
     ) -> None:
         self._architecture = architecture = manifest.architecture
         self._layers = tuple(layers)  # The operations hold their addresses, and those of the next list.
-        self._expert_tables: list[Array] = []
+        self._tables: list[Array] = []
         is_decoded = layout.input_dtype == "int16"
         self._row_size_bytes = layout.input_row_size_bytes if is_decoded else layout.input_state_size_bytes
         self._rotations: tuple[int, tuple[int, ...], list[Array]] = (0, (), [])  # See `_extend_rotations`.
@@ -73,7 +80,13 @@ class Executor:
         )
         self._qkv_offsets = [VALUE_SIZE_BYTES * (query_width + index * key_width) for index in range(3)]
         layer_page_size_bytes = compute_kv_size_bytes(manifest, 1, PAGE_LENGTH)
-        self.pool = PagePool(len(layers) * layer_page_size_bytes)
+        recurrent_count = sum(layer.recurrence is not None for layer in layers)
+        self.pool = PagePool((len(layers) - recurrent_count) * layer_page_size_bytes or _MIN_PAGE_SIZE_BYTES)
+        self._chunk_pools: ChunkPools | None = None
+        if architecture.recurrence and recurrent_count:
+            chunk = compute_chunk_layout(architecture.recurrence)
+            sizes_bytes = chunk.state_size_bytes, chunk.log_size_bytes
+            self._chunk_pools = ChunkPools(*(PagePool(recurrent_count * size_bytes) for size_bytes in sizes_bytes))
 
         experts = architecture.experts or Experts(0, 0, False)
         self._active_count = experts.active_count
@@ -81,25 +94,33 @@ class Executor:
         max_mlp_width = pad_to_panels(max(layer.mlp.gate.output_size if layer.mlp else 0 for layer in layers))
         self._dense_indices = [index for index, layer in enumerate(layers) if not layer.router]
         # In values per row: the states; the input and the output of a product; the same for the slots of experts;
-        # each layer's choices of experts; and the routing table.
+        # the input or the output of a gate; each layer's choices of experts; and the routing table.
         widths = (
             state_width,
-            max(state_width, query_width, max_mlp_width),
+            max(state_width, query_width, max_mlp_width, *(pad_to_panels(layer.output.input_size) for layer in layers)),
             max(
                 state_width,
                 self._row_size_bytes // VALUE_SIZE_BYTES,
-                query_width + 2 * key_width,
+                *(sum(pad_to_panels(each.output_size) for each in _list_projections(layer)) for layer in layers),
                 2 * max_mlp_width,
                 pad_to_panels(experts.count),
             ),
             experts.active_count * max(state_width, mlp_width),
             experts.active_count * max(state_width, 2 * mlp_width),
+            state_width if architecture.recurrence else 0,
             2 * experts.active_count * len(layers),
             4 * experts.active_count + experts.count,
         )
-        self._inputs, self._outputs, self._slot_inputs, self._slot_outputs, self._choices, table, size_bytes = (
-            itertools.accumulate(VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths)
-        )
+        (
+            self._inputs,
+            self._outputs,
+            self._slot_inputs,
+            self._slot_outputs,
+            self._gates,
+            self._choices,
+            table,
+            size_bytes,
+        ) = itertools.accumulate(VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths)
         self._batch_fields = (
             *(architecture.head_count, kv_head_count, head_size, program.pad_value_size(head_size)),
             *(architecture.rotary_size, manifest.contract.is_kv_int16),
@@ -110,20 +131,23 @@ class Executor:
         decoding = Operation(program.DECODE, input_offset, 0, hidden_size, source_stride=self._row_size_bytes)
         operations = [decoding] if is_decoded else []
         for index, layer in enumerate(layers):
-            page_offset, is_last = index * layer_page_size_bytes, index == len(layers) - 1
-            window = architecture.get_window(layer.layer_index)
+            earlier_layers, is_last = range(layers[0].layer_index, layer.layer_index), index == len(layers) - 1
             operations += self._create_query_operations(layer)
-            operations.append(
-                Operation(program.APPEND, self._outputs, 0, page_offset=page_offset, has_local_rope=bool(window))
-            )
-            attention = Operation(program.ATTEND, self._outputs, self._inputs, weights=_get_address(layer.sinks))
+            if recurrence := architecture.get_recurrence(layer.layer_index):
+                earlier_count = architecture.count_recurrent_layers(earlier_layers)
+                append, context = self._create_recurrence(layer, recurrence, earlier_count, is_last)
+            else:
+                page_offset = architecture.count_attention_layers(earlier_layers) * layer_page_size_bytes
+                append, context = self._create_attention(layer, page_offset)
+            operations.append(append)
             output_operations = [
                 *([Operation(program.SELECT_OUTPUTS, 0, 0, architecture.hidden_size)] if is_last else []),
-                attention._replace(page_offset=page_offset, window_length=window.length if window else 0),
+                context,
+                *(self._create_output_gate_operations(layer, layer.output_gate) if layer.output_gate else ()),
                 *self._create_update_operations(layer.output, layer.output_gains[:1]),
                 create_norm_operation(layer.mlp_gains, self._inputs),
                 *(self._create_expert_operations(layer, layer.router, index) if layer.router else ()),
-                *(self._create_mlp_operations(layer.mlp, layer.output_gains[1:]) if layer.mlp else ()),
+                *(self._create_mlp_operations(layer, layer.mlp) if layer.mlp else ()),
             ]
             operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
         self.encoded_offset = self._inputs if layout.output_dtype == "int16" else 0
@@ -135,6 +159,14 @@ class Executor:
         self._program = Program(
             operations, self._layers, size_bytes, architecture.rms_norm_epsilon, thread_count, input_offset
         )
+
+    def create_cache(self, capacity: int) -> KvCache:
+        pools = self._chunk_pools
+        return RecurrentCache(self.pool, pools, capacity) if pools else KvCache(self.pool, capacity)
+
+    def release_spare_pages(self) -> None:
+        for pool in (self.pool, *(self._chunk_pools or ())):
+            pool.release_spare_granules()
 
     def run_pass(self, states: bytes, segments: Sequence[Segment], input_digests: Array | None = None) -> memoryview:
         """Extend the caches by `states`. A mixture of experts needs the routing digests of the input rows.
@@ -194,12 +226,57 @@ class Executor:
     def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
         """Yield the operations that compute queries, keys and values."""
         yield create_norm_operation(layer.attention_gains, self._inputs)
-        yield from _create_adjacent_products([layer.query, layer.key, layer.value], self._inputs, self._outputs)
+        yield from _create_adjacent_products(_list_projections(layer), self._inputs, self._outputs)
         key_offset, _, stride = self._qkv_offsets
         for gains, matrix, offset in zip(layer.head_gains, (layer.query, layer.key), (0, key_offset), strict=False):
             yield create_norm_operation(gains, 0)._replace(
                 source=self._outputs + offset, source_stride=stride, head_count=matrix.output_size // len(gains)
             )
+
+    def _create_attention(self, layer: LayerWeights, page_offset: int) -> tuple[Operation, Operation]:
+        """Return the operation that extends the caches, and the one that computes the context."""
+        window = self._architecture.get_window(layer.layer_index)
+        append = Operation(program.APPEND, self._outputs, 0, page_offset=page_offset, has_local_rope=bool(window))
+        attention = Operation(program.ATTEND, self._outputs, self._inputs, weights=_get_address(layer.sinks))
+        return append, attention._replace(page_offset=page_offset, window_length=window.length if window else 0)
+
+    def _create_recurrence(
+        self, layer: LayerWeights, recurrence: Recurrence, earlier_count: int, is_last: bool
+    ) -> tuple[Operation, Operation]:
+        """Like `_create_attention`. The block has `earlier_count` recurrent layers before this one."""
+        weights = layer.recurrence
+        assert weights
+        chunk, stride = compute_chunk_layout(recurrence), VALUE_SIZE_BYTES * recurrence.value_width
+        sizes_bytes = (VALUE_SIZE_BYTES * pad_to_panels(matrix.output_size) for matrix in _list_projections(layer))
+        fields = RecurrentLayer._make(
+            (
+                is_last,
+                *(recurrence.key_head_count, recurrence.value_head_count, recurrence.key_size, recurrence.value_size),
+                *(recurrence.convolution_length, recurrence.channel_count),
+                *itertools.accumulate(sizes_bytes),
+                *(chunk.history_offset, chunk.keys_offset, chunk.updates_offset, chunk.decays_offset),
+                *(earlier_count * chunk.state_size_bytes, earlier_count * chunk.log_size_bytes),
+                *map(_get_address, (weights.taps, weights.decay_rates, weights.step_biases)),
+            )
+        )
+        self._tables.append(table := np.array(fields, np.int64))
+        append = Operation(program.RECUR, self._outputs, self._inputs, output_stride=stride, weights=table.ctypes.data)
+        norm = create_norm_operation(weights.result_gains, 0)
+        return (
+            append._replace(source_stride=fields.row_size_bytes, head_count=recurrence.key_head_count),
+            norm._replace(source=self._inputs, source_stride=stride, head_count=recurrence.value_head_count),
+        )
+
+    def _create_output_gate_operations(self, layer: LayerWeights, gate: Matrix) -> Iterator[Operation]:
+        """The states are normalized again, because only now are the output rows selected."""
+        yield create_norm_operation(layer.attention_gains, self._gates)
+        yield (product := create_product_operation(gate, self._gates, self._outputs, pad_to_panels(gate.output_size)))
+        yield self._create_gate(product, gate.output_size, program.SILU if layer.recurrence else program.SIGMOID)
+
+    def _create_gate(self, product: Operation, size: int, activation_id: int) -> Operation:
+        """Scale the input of the next product, which has `size` channels, by the activations of `product`."""
+        gate = Operation(program.GATE, product.target, self._inputs, product.output_size, size)
+        return gate._replace(source_stride=product.output_stride, activation_id=activation_id)
 
     def _create_update_operations(self, matrix: Matrix, gains: Sequence[Array]) -> list[Operation]:
         """Add the product with `matrix` to the states, after a norm if `gains` has an element."""
@@ -213,10 +290,16 @@ class Executor:
         activation_id = _ACTIVATION_IDS[FAMILIES[self._architecture.family].activation]
         return Operation(program.ACTIVATE, source, target, pad_to_panels(size), size, activation_id=activation_id)
 
-    def _create_mlp_operations(self, mlp: MlpWeights, output_gains: Sequence[Array]) -> Iterator[Operation]:
+    def _create_mlp_operations(self, layer: LayerWeights, mlp: MlpWeights) -> Iterator[Operation]:
         yield from _create_adjacent_products([mlp.gate, mlp.up], self._inputs, self._outputs)
-        yield self._create_activation(self._outputs, self._inputs, mlp.gate.output_size)
-        yield from self._create_update_operations(mlp.down, output_gains)
+        activation = self._create_activation(self._outputs, self._inputs, mlp.gate.output_size)
+        if layer.mlp_gate:
+            product = create_product_operation(layer.mlp_gate, self._inputs, self._gates, program.PANEL_WIDTH)
+            yield product._replace(is_independent=True)
+            yield from (activation, self._create_gate(product, mlp.gate.output_size, program.SIGMOID))
+        else:
+            yield activation
+        yield from self._create_update_operations(mlp.down, layer.output_gains[1:])
 
     def _create_expert_operations(self, layer: LayerWeights, router: Matrix, index: int) -> Iterator[Operation]:
         inputs, outputs, hidden_size = self._slot_inputs, self._slot_outputs, router.input_size
@@ -245,5 +328,5 @@ class Executor:
 
     def _merge_expert_products(self, products: Sequence[Operation]) -> Operation:
         table = np.array([(each.weights, each.format_id, each.factors, each.biases) for each in products], np.int64)
-        self._expert_tables.append(table)
+        self._tables.append(table)
         return products[0]._replace(weights=table.ctypes.data, slots_per_row=self._active_count)

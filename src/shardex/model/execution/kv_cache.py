@@ -9,7 +9,7 @@ from shardex.model.execution.page_pool import PagePool
 from shardex.model.kernels.program import PAGE_LENGTH
 
 
-class _PageLease:
+class PageLease:
     """Returns a page to its pool once no cache refers to it."""
 
     __slots__ = ("_pool", "address")
@@ -30,35 +30,42 @@ class KvCache:
 
     def __init__(self, pool: PagePool, capacity: int) -> None:
         self._pages = array("q")
-        self._leases: list[_PageLease] = []
+        self._leases: list[PageLease] = []
         self._shared_page_count = 0
         self.pool = pool
         self.capacity = capacity
         self.token_count = 0
         self.routing_digests = bytearray()  # See `routing.py`. The next pass drops those of truncated positions.
 
+    def find_restorable_count(self, position_count: int) -> int:
+        """Return the most positions, up to `position_count`, to which this cache can return."""
+        return position_count
+
     def reserve_pages(self, position_count: int) -> int:
         """Cover `position_count` positions, and return the address of the page table, valid until the next call."""
         if self._pages and len(self._pages) * PAGE_LENGTH < position_count:
             self._compact_pages()
         while len(self._pages) * PAGE_LENGTH < position_count:
-            self._leases.append(_PageLease(self.pool))
+            self._leases.append(PageLease(self.pool))
             self._pages.append(self._leases[-1].address)
         return self._pages.buffer_info()[0]
 
     def share_prefix(self, source: "KvCache", position_count: int) -> None:
-        """Start this empty cache with `position_count` positions of `source`. Neither may be truncated below that."""
+        """Start this empty cache with the restorable ones of `position_count` positions of `source`.
+
+        Neither may be truncated below that.
+        """
         page_count, remainder = divmod(position_count, PAGE_LENGTH)
         leases = source._leases.copy()  # A thread may still run the source's last pass, which may move its pages.
         self._leases, self._shared_page_count = leases[:page_count], page_count
         self._pages = array("q", [lease.address for lease in self._leases])
         self.token_count, self.routing_digests = position_count, source.routing_digests.copy()
         if remainder:
-            self.reserve_pages(position_count)
+            KvCache.reserve_pages(self, position_count)
             self.pool.copy_page(leases[page_count].address, self._pages[page_count])
 
     def truncate(self, position_count: int) -> None:
-        """Drop all positions from `position_count` on. No pass may be using this cache."""
+        """Drop all positions from the restorable `position_count` on. No pass may be using this cache."""
         if not 0 <= position_count <= self.token_count:
             raise InvalidInputError(f"position_count={position_count} is not in [0, token_count={self.token_count}]")
         self.token_count = position_count
@@ -70,6 +77,6 @@ class KvCache:
         address_limit = self.pool.compute_address_limit()
         for index in range(self._shared_page_count, len(self._pages)):
             if self._pages[index] >= address_limit:
-                lease = _PageLease(self.pool)
+                lease = PageLease(self.pool)
                 self.pool.copy_page(self._pages[index], lease.address)
                 self._pages[index], self._leases[index] = lease.address, lease

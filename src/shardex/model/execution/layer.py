@@ -9,12 +9,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardex.manifest.schema import Architecture, Experts
+from shardex.manifest.schema import Architecture, Experts, Recurrence
 from shardex.model.arrays import Array, Matmul
 from shardex.model.execution.attention import attend
 from shardex.model.execution.drift import NoisyMatmul
 from shardex.model.execution.kv_rounding import FlipNoise, round_heads
 from shardex.model.execution.matrix import Matrix
+from shardex.model.execution.recurrence import DeltaNet, compute_sigmoid
 from shardex.model.execution.rope import get_rotation_table
 from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import LayerWeights, MlpWeights
@@ -52,7 +53,9 @@ class ReferenceRun(NamedTuple):
 
 def apply_layer(run: ReferenceRun, weights: LayerWeights, states: Array, first_position: int = 0) -> None:
     """Replace the states of one whole sequence with the layer's output, at least from `first_position` on."""
-    architecture, matmul, attention = run.architecture, run.matmul, _Attention(run, weights, states)
+    architecture, matmul = run.architecture, run.matmul
+    recurrence = architecture.get_recurrence(weights.layer_index)
+    attention = _Recurrence(run, weights, states, recurrence) if recurrence else _Attention(run, weights, states)
     first_position = 0 if architecture.experts else min(first_position, len(states))  # A router sees all positions.
 
     def add_update(tile: slice, update: Array, gains_index: int) -> None:
@@ -64,7 +67,11 @@ def apply_layer(run: ReferenceRun, weights: LayerWeights, states: Array, first_p
     for tile in _iterate_tiles(first_position, len(states)):
         normalized = run.normalize_rows(states[tile], weights.attention_gains, tile)
         attention.append_rows(normalized, tile)
-        add_update(tile, weights.output.multiply_rows(attention.compute_context(normalized, tile), matmul), 0)
+        context = attention.compute_context(normalized, tile)
+        if weights.output_gate:
+            gates = weights.output_gate.multiply_rows(normalized, matmul)
+            context *= gates * compute_sigmoid(gates) if recurrence else compute_sigmoid(gates)
+        add_update(tile, weights.output.multiply_rows(context, matmul), 0)
     if weights.router and (experts := architecture.experts):
         normalized = run.normalize_rows(states, weights.mlp_gains, slice(None))
         choices, shares = _route_rows(run, weights.router, weights.score_offsets, experts, normalized)
@@ -75,7 +82,10 @@ def apply_layer(run: ReferenceRun, weights: LayerWeights, states: Array, first_p
                 update[rows] += shares[rows, index, None] * _compute_mlp(architecture, mlp, normalized[rows], matmul)
         if weights.mlp:
             for tile in _iterate_tiles(0, len(states)):
-                update[tile] += _compute_mlp(architecture, weights.mlp, normalized[tile], matmul)
+                shared = _compute_mlp(architecture, weights.mlp, normalized[tile], matmul)
+                if weights.mlp_gate:
+                    shared *= compute_sigmoid(weights.mlp_gate.multiply_rows(normalized[tile], matmul))
+                update[tile] += shared
         add_update(slice(None), update, 1)
     elif weights.mlp:
         if architecture.experts:
@@ -94,7 +104,7 @@ def _route_rows(
         choices, shares = run.router.route_layer(logits, experts), np.exp(logits - logits.max(1, keepdims=True))
         shares /= (np.take_along_axis(shares, choices, 1) if experts.is_normalized else shares).sum(1, keepdims=True)
     else:
-        shares = 1 / (1 + np.exp(-logits))
+        shares = compute_sigmoid(logits)
         choices = run.router.route_layer(shares + score_offsets, experts)
         if experts.is_normalized:
             shares /= np.take_along_axis(shares, choices, 1).sum(1, keepdims=True) + MIN_SIGMOID_SUM
@@ -115,6 +125,25 @@ def _compute_mlp(architecture: Architecture, weights: MlpWeights, rows: Array, m
         exponent = SWIGLU_ALPHA * gate
     # An overflow to infinity gives the correct quotient, 0.
     return weights.down.multiply_rows(gate / (1 + np.exp(-exponent)) * up, matmul)
+
+
+class _Recurrence:
+    """One layer's gated delta-net over one sequence, with the methods of `_Attention`."""
+
+    def __init__(self, run: ReferenceRun, weights: LayerWeights, states: Array, recurrence: Recurrence) -> None:
+        assert weights.recurrence
+        self._run, self._matrices = run, (weights.query, weights.key, weights.value)
+        self._gains = weights.recurrence.result_gains
+        self._net = DeltaNet(recurrence, weights.recurrence, run.matmul, run.observer.observe_norm, states.dtype)
+
+    def append_rows(self, rows: Array, positions: slice) -> None:
+        projections = np.hstack([matrix.multiply_rows(rows, self._run.matmul) for matrix in self._matrices])
+        self._results = self._net.advance_state(rows, projections, positions)
+
+    def compute_context(self, rows: Array, positions: slice) -> Array:
+        """`rows` must be those that were appended last."""
+        heads = self._run.normalize_rows(self._results, self._gains, positions)
+        return heads.transpose(2, 0, 1, 3).reshape(len(rows), -1)
 
 
 class _Attention:

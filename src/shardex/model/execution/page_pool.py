@@ -20,7 +20,7 @@ class PagePool:
     """Thread-safe. The lowest free page is used first, so that the pages in use share few granules."""
 
     def __init__(self, page_size_bytes: int) -> None:
-        self._page_size_bytes = page_size_bytes
+        self.page_size_bytes = page_size_bytes
         self._arena_page_count = max(_MIN_ARENA_SIZE_BYTES // page_size_bytes, 8)
         self._arena_addresses: list[int] = []  # Sorted.
         self._free_pages: list[int] = []  # A heap.
@@ -62,21 +62,21 @@ class PagePool:
 
     def compute_address_limit(self) -> float:
         """Return the address from which a page in use should move to a new one, so that its granule can be released."""
-        if self._page_size_bytes > _MAX_MOVED_PAGE_SIZE_BYTES:
+        if self.page_size_bytes > _MAX_MOVED_PAGE_SIZE_BYTES:
             return math.inf
         with self._lock:
             used_count = len(self._arena_addresses) * self._arena_page_count - len(self._free_pages)
-            kept_count = int(used_count * (1 + _COMPACTION_SLACK)) + HUGE_PAGE_SIZE_BYTES // self._page_size_bytes
+            kept_count = int(used_count * (1 + _COMPACTION_SLACK)) + HUGE_PAGE_SIZE_BYTES // self.page_size_bytes
             arena_index, page_index = divmod(kept_count, self._arena_page_count)
             if arena_index >= len(self._arena_addresses):
                 return math.inf
-            return self._arena_addresses[arena_index] + page_index * self._page_size_bytes
+            return self._arena_addresses[arena_index] + page_index * self.page_size_bytes
 
     def copy_page(self, source_address: int, target_address: int) -> None:
-        ctypes.memmove(target_address, source_address, self._page_size_bytes)
+        ctypes.memmove(target_address, source_address, self.page_size_bytes)
 
     def _list_granules(self, address: int) -> range:
-        return range(address // HUGE_PAGE_SIZE_BYTES, -(-(address + self._page_size_bytes) // HUGE_PAGE_SIZE_BYTES))
+        return range(address // HUGE_PAGE_SIZE_BYTES, -(-(address + self.page_size_bytes) // HUGE_PAGE_SIZE_BYTES))
 
     def _reclaim_pages(self) -> None:
         while self._released_pages:
@@ -99,9 +99,9 @@ class PagePool:
             release_pages(self._huge_pages[granule])
 
     def _add_arena(self) -> None:
-        size_bytes = self._arena_page_count * self._page_size_bytes
+        size_bytes = self._arena_page_count * self.page_size_bytes
         arena = allocate_huge_pages(size_bytes)
         start = arena.ctypes.data
         bisect.insort(self._arena_addresses, start)
-        self._free_pages = list(range(start, start + size_bytes, self._page_size_bytes))
+        self._free_pages = list(range(start, start + size_bytes, self.page_size_bytes))
         self._huge_pages |= dict(enumerate(arena.reshape(-1, HUGE_PAGE_SIZE_BYTES), start // HUGE_PAGE_SIZE_BYTES))

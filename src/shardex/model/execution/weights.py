@@ -8,24 +8,52 @@ from typing import NamedTuple
 import numpy as np
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture
-from shardex.model.arrays import VALUE_DTYPE, Array, allocate_huge_pages
+from shardex.manifest.schema import Architecture, Recurrence
+from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE, Array, allocate_huge_pages
 from shardex.model.execution.drift import Drift
 from shardex.model.execution.matrix import Matrix, iterate_row_slices
 from shardex.model.families import FAMILIES
 from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
-from shardex.model.layout import EMBEDDING_NAME, MXFP4_SUFFIXES, get_expert_names, get_mlp_names, get_tensor_shapes
+from shardex.model.layout import (
+    EMBEDDING_NAME,
+    MXFP4_SUFFIXES,
+    SHARED_GATE_NAME,
+    get_expert_names,
+    get_mlp_names,
+    get_tensor_shapes,
+)
 from shardex.model.quantization import get_value_shape, join_mxfp4_groups
 from shardex.tasks import apply_in_threads
 
 MAX_LOADING_THREAD_COUNT = 8  # Each has one slice in memory twice.
 _MIN_SLICES_PER_THREAD = 2
+_MAX_LOG_DECAY_RATE = 88.0  # Its exponential is finite in float32.
 
 
 class MlpWeights(NamedTuple):
     gate: Matrix
     up: Matrix
     down: Matrix
+
+
+class RecurrentWeights(NamedTuple):
+    """What a gated delta-net has beside the matrices of attention; see `recurrence.py`."""
+
+    strength: Matrix
+    step: Matrix
+    taps: Array  # The convolution's weights, as (position, channel).
+    decay_rates: Array  # By value head, as are the next.
+    step_biases: Array
+    result_gains: Array
+
+
+class _MixerWeights(NamedTuple):
+    query: Matrix
+    key: Matrix
+    value: Matrix
+    output: Matrix
+    output_gate: Matrix | None = None
+    recurrence: RecurrentWeights | None = None
 
 
 class LayerWeights(NamedTuple):
@@ -36,7 +64,10 @@ class LayerWeights(NamedTuple):
     key: Matrix
     value: Matrix
     output: Matrix
+    output_gate: Matrix | None  # Its activations scale the input of `output`.
+    recurrence: RecurrentWeights | None  # If set, it replaces attention.
     mlp: MlpWeights | None  # Beside a router, the shared one.
+    mlp_gate: Matrix | None  # The sigmoid of its only column scales the MLP.
     experts: tuple[MlpWeights, ...]
     router: Matrix | None
     score_offsets: Array | None  # Of a sigmoid router.
@@ -73,12 +104,12 @@ class WeightLoader:
         self._tensors = tensors
         self._drift = Drift(drift, os.urandom(32))
         self._on_copied = on_copied
-        # One arena of huge pages for all matrices. A fused tensor becomes three, each padded by less than a panel.
+        # One arena of huge pages for all matrices. A fused tensor becomes up to four, each padded by less than a panel.
         names = [name for name in self._shapes if name in tensors]  # Loading any other raises an error.
         matrices = [self._get_tensor(name) for name in names if len(self._shapes[name]) == 2]
         stacks = [self._get_tensor(name) for name in names if name.endswith(MXFP4_SUFFIXES)]
         self._arena = allocate_huge_pages(
-            sum(tensor.nbytes + 3 * PANEL_WIDTH * tensor[:1].nbytes for tensor in matrices)
+            sum(tensor.nbytes + 4 * PANEL_WIDTH * tensor[:1].nbytes for tensor in matrices)
             + sum(tensor.nbytes + 2 * PANEL_WIDTH * tensor[:, :1].nbytes for tensor in stacks)
         )
 
@@ -101,18 +132,25 @@ class WeightLoader:
             """Load one matrix per row count, from as many tensors or from one fused tensor."""
             if len(names) == len(row_counts):
                 return [self.load_matrix(f"{prefix}.{name}.weight") for name in names]
-            tensor = self._get_tensor(f"{prefix}.{names[0]}.weight")
-            bounds = itertools.pairwise(itertools.accumulate(row_counts, initial=0))
-            return [self._copy_matrix(tensor[start:stop]) for start, stop in bounds]
+            return self._split_matrix(f"{prefix}.{names[0]}.weight", 1, row_counts)
 
         def load_mlp(names: Sequence[str], size: int) -> MlpWeights:
             gate, up = load_matrices(names[:-1], [size] * 2)
             return MlpWeights(gate, up, self.load_matrix(f"{prefix}.{names[-1]}.weight"))
 
-        query, key, value = load_matrices(
-            [f"self_attn.{name}_proj" for name in (["qkv"] if family.has_fused_projections else "qkv")],
-            [head_size * architecture.head_count, *[head_size * architecture.kv_head_count] * 2],
-        )
+        if recurrence := architecture.get_recurrence(layer_index):
+            mixer = self._load_delta_net(f"{prefix}.linear_attn", recurrence)
+        elif architecture.recurrence:
+            name = f"{prefix}.self_attn.q_proj.weight"
+            query, gate = self._split_matrix(name, architecture.head_count, [head_size] * 2)
+            key, value, output = (self.load_matrix(f"{prefix}.self_attn.{name}_proj.weight") for name in "kvo")
+            mixer = _MixerWeights(query, key, value, output, gate)
+        else:
+            query, key, value = load_matrices(
+                [f"self_attn.{name}_proj" for name in (["qkv"] if family.has_fused_projections else "qkv")],
+                [head_size * architecture.head_count, *[head_size * architecture.kv_head_count] * 2],
+            )
+            mixer = _MixerWeights(query, key, value, self.load_matrix(f"{prefix}.self_attn.o_proj.weight"))
         is_routed = architecture.is_routed(layer_index)
         mlp_size = architecture.get_mlp_size(is_routed)
         mlp = load_mlp(get_mlp_names(architecture, is_routed), mlp_size) if mlp_size else None
@@ -129,7 +167,8 @@ class WeightLoader:
             else:
                 names = (get_expert_names(architecture, index) for index in range(router.output_size))
                 experts = tuple(load_mlp(each, architecture.intermediate_size) for each in names)
-        head_gains = load_norms("self_attn.q_norm", "self_attn.k_norm") if family.has_head_norms else ()
+        has_head_norms, gate_name = family.has_head_norms and not recurrence, f"{prefix}.{SHARED_GATE_NAME}"
+        head_gains = load_norms("self_attn.q_norm", "self_attn.k_norm") if has_head_norms else ()
         if head_gains and architecture.attention_scale:
             head_gains[0][:] *= architecture.attention_scale * head_size**0.5
         mlp_norm_name, output_norm_names = "post_attention_layernorm", []
@@ -143,11 +182,9 @@ class WeightLoader:
             layer_index,
             attention_gains,
             mlp_gains,
-            query,
-            key,
-            value,
-            output=self.load_matrix(f"{prefix}.self_attn.o_proj.weight"),
+            *mixer,
             mlp=mlp,
+            mlp_gate=self.load_matrix(gate_name) if gate_name in self._shapes else None,
             experts=experts,
             router=router,
             score_offsets=score_offsets,
@@ -164,6 +201,37 @@ class WeightLoader:
         matrix = self._copy_matrix(self._get_tensor(name))
         matrix.biases = self._load_optional_vector(name.removesuffix("weight") + "bias")
         return matrix
+
+    def _load_delta_net(self, prefix: str, recurrence: Recurrence) -> _MixerWeights:
+        group_count, value_width = recurrence.key_head_count, recurrence.value_width
+        widths = [group_count * recurrence.key_size] * 2 + [value_width]
+        if self._family.recurrent_projections == "fused":
+            row_counts = [width // group_count for width in (*widths, value_width)]
+            query, key, value, gate = self._split_matrix(f"{prefix}.in_proj_qkvz.weight", group_count, row_counts)
+            row_counts = [recurrence.value_head_count // group_count] * 2
+            strength, step = self._split_matrix(f"{prefix}.in_proj_ba.weight", group_count, row_counts)
+        else:
+            query, key, value = self._split_matrix(f"{prefix}.in_proj_qkv.weight", 1, widths)
+            gate, strength, step = (self.load_matrix(f"{prefix}.in_proj_{name}.weight") for name in "zba")
+        taps, log_rates, biases, gains = (
+            self._get_tensor(f"{prefix}.{name}") for name in ("conv1d.weight", "A_log", "dt_bias", "norm.weight")
+        )
+        taps = _copy_vector(taps[:, 0].T.ravel()).reshape(recurrence.convolution_length, -1)
+        rates = np.exp(np.minimum(log_rates.astype(REFERENCE_DTYPE), _MAX_LOG_DECAY_RATE))
+        weights = RecurrentWeights(strength, step, taps, *map(_copy_vector, (rates, biases, gains)))
+        return _MixerWeights(query, key, value, self.load_matrix(f"{prefix}.out_proj.weight"), gate, weights)
+
+    def _split_matrix(self, name: str, group_count: int, row_counts: Sequence[int]) -> list[Matrix]:
+        """Load one matrix per row count. Each of the tensor's `group_count` groups holds that many of its rows."""
+        tensor = self._get_tensor(name)
+        groups = tensor.reshape(group_count, -1, tensor.shape[1])
+        matrices = [
+            self._copy_matrix(groups[:, start:stop].reshape(-1, tensor.shape[1]), is_source=group_count == 1)
+            for start, stop in itertools.pairwise(itertools.accumulate(row_counts, initial=0))
+        ]
+        if group_count > 1:
+            self._on_copied(tensor)
+        return matrices
 
     def _load_optional_vector(self, name: str) -> Array | None:
         return _copy_vector(self._get_tensor(name)) if name in self._shapes else None

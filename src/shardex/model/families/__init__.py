@@ -10,7 +10,10 @@ from shardex.model.families import (
     phi3,
     qwen2,
     qwen3,
+    qwen3_5_moe_text,
+    qwen3_5_text,
     qwen3_moe,
+    qwen3_next,
 )
 from shardex.model.families.family import Family
 
@@ -25,4 +28,7 @@ FAMILIES: dict[str, Family] = {
     "gemma3_text": gemma3_text.FAMILY,
     "gpt_oss": gpt_oss.FAMILY,
     "glm4_moe": glm4_moe.FAMILY,
+    "qwen3_next": qwen3_next.FAMILY,
+    "qwen3_5_text": qwen3_5_text.FAMILY,
+    "qwen3_5_moe_text": qwen3_5_moe_text.FAMILY,
 }

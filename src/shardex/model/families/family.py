@@ -36,10 +36,13 @@ class Family(NamedTuple):
     has_output_norms: bool = False  # RMSNorm of the output of attention and of the MLP, before the residual sum.
     has_fused_projections: bool = False  # Stores `qkv_proj` and `gate_up_proj`.
     has_scaled_embedding: bool = False  # By the square root of the hidden size.
-    gain_offset: float = 0.0  # Added to the stored gains of every norm.
+    gain_offset: float = 0.0  # Added to the stored gains of every norm, except in a gated delta-net.
     activation: Literal["silu", "gelu_pytorch_tanh", "clamped_swiglu"] = "silu"
     expert_names: ExpertNames | None = None
     has_mxfp4_experts: bool = False  # They and the router have biases; see `layout.py` for their tensors.
     # Experts are weighted by the sigmoids of their logits, and selected by those plus a learned offset.
     has_sigmoid_router: bool = False
     has_prediction_layer: bool = False  # One more layer, for drafts. Like transformers, a block ignores it.
+    has_gated_shared_mlp: bool = False  # Its output is multiplied by the sigmoid of one more product.
+    # If set, some layers are recurrent. This says how their tensors are stored; see `layout.py`.
+    recurrent_projections: Literal["fused", "separate"] | None = None

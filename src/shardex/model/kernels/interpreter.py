@@ -15,9 +15,10 @@ import numba
 
 from shardex.model.kernels import edges, experts, program, simd
 from shardex.model.kernels.compilation import SOURCE_DIGEST, compile_entry_point
+from shardex.model.kernels.delta_rule import run_key_head
 from shardex.model.kernels.paged_attention import append_position, attend_tile, count_tile_heads
 from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
-from shardex.model.kernels.rows import activate_row, copy_rows, finish_product, multiply_panels, normalize_row
+from shardex.model.kernels.rows import activate_row, copy_rows, finish_product, gate_row, multiply_panels, normalize_row
 from shardex.model.kernels.simd import load_integer, register_kernel
 
 _TASKS_PER_THREAD = 4
@@ -70,6 +71,23 @@ def _append_heads(batch: Batch, operation: Operation, segments: int, start: int,
 
 
 @register_kernel
+def _run_recurrence(batch: Batch, operation: Operation, segments: int, start: int, stop: int, scratch: int) -> None:
+    """Run the (segment, key head) pairs numbered `start` to `stop`."""
+    rows, outputs = batch.workspace + operation.source, batch.workspace + operation.target
+    for index in range(batch.segment_count):
+        page_table, position, row_count, output_count = _read_segment(segments, index)
+        if not load_integer(operation.weights):  # `RecurrentLayer.has_only_output_rows`.
+            output_count = row_count
+        chunk_table, first_item = page_table - 8 * program.CHUNK_TABLE_LENGTH, index * operation.head_count
+        for head in range(max(start - first_item, 0), min(stop - first_item, operation.head_count)):
+            run_key_head(
+                operation.weights, head, chunk_table, position, row_count, output_count, rows, outputs, scratch
+            )
+        rows += row_count * operation.source_stride
+        outputs += output_count * operation.output_stride
+
+
+@register_kernel
 def _count_head_parts(batch: Batch) -> int:
     """Return the number of items among which the tiles of one KV head are dealt, so that every thread has work."""
     task_count = _TASKS_PER_THREAD * batch.thread_count if batch.thread_count > 1 else 1
@@ -117,6 +135,8 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
         return 1
     if operation.kind == program.APPEND:
         return batch.segment_count * batch.kv_head_count
+    if operation.kind == program.RECUR:
+        return batch.segment_count * operation.head_count
     if operation.kind == program.ATTEND:
         return batch.kv_head_count * _count_head_parts(batch)
     if operation.kind == program.SELECT_OUTPUTS:
@@ -132,7 +152,8 @@ def _count_tasks(batch: Batch, operation: Operation, row_count: int) -> int:
     if operation.kind == program.MULTIPLY and not operation.slots_per_row:
         size = operation.input_size * operation.output_size * max(row_count, program.MEMORY_BOUND_ROW_COUNT)
         return batch.thread_count * min(max(size // (_MIN_TASK_SIZE * batch.thread_count), 1), _TASKS_PER_THREAD)
-    return batch.thread_count * (_TASKS_PER_THREAD if operation.kind in (program.MULTIPLY, program.ATTEND) else 1)
+    is_long = operation.kind in (program.MULTIPLY, program.ATTEND, program.RECUR)
+    return batch.thread_count * (_TASKS_PER_THREAD if is_long else 1)
 
 
 @register_kernel
@@ -154,6 +175,8 @@ def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> 
         edges.decode_row(operation, workspace, row)
     elif operation.kind == program.ENCODE:
         edges.encode_row(operation, workspace, row)
+    elif operation.kind == program.GATE:
+        gate_row(operation, workspace, row)
     else:
         edges.select_greedy_token(operation, workspace, row)
 
@@ -181,6 +204,8 @@ def _run_items(
     elif operation.kind == program.ATTEND:
         for item in range(start, stop):
             _run_head(batch, operation, segments, item, scratch)
+    elif operation.kind == program.RECUR:
+        _run_recurrence(batch, operation, segments, start, stop, scratch)
     else:
         for row in range(start, stop):
             _run_row(operation, batch.workspace, row, epsilon)

@@ -18,12 +18,20 @@ CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36, 128, 64, 34)  # With the scal
 GROUP_SIZE = 32  # Channels of a quantized panel whose codes follow one row of scales.
 MXFP4_VALUES = (0.0, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, -0.0, -0.5, -1.0, -1.5, -2.0, -3.0, -4.0, -6.0)  # By code.
 
-SILU, GELU, CLAMPED_SWIGLU = range(3)
+SILU, GELU, CLAMPED_SWIGLU, SIGMOID = range(4)
 SWIGLU_ALPHA, SWIGLU_LIMIT = 1.702, 7.0
 MIN_SIGMOID_SUM = 1e-20  # Added to the sum that normalizes the weights of a sigmoid router.
 
 NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE, ROUTE, DISPATCH, COMBINE = range(9)
-DECODE, ENCODE, SELECT_TOKEN = range(9, 12)
+DECODE, ENCODE, SELECT_TOKEN, RECUR, GATE = range(9, 14)
+
+MAX_PASS_ROW_COUNT = 256
+# Recurrent layers; see `delta_rule.py` and `execution/recurrent_cache.py`.
+RECURRENT_CHUNK_LENGTH = 32  # Positions. It is also the longest rollback that always succeeds.
+SNAPSHOT_INTERVAL = 512
+MAX_LOGGED_CHUNK_COUNT = 3  # The chunks with a log that a cache holds at once: where a pass starts, and its last two.
+CHUNK_TABLE_LENGTH = 2 * (MAX_PASS_ROW_COUNT // RECURRENT_CHUNK_LENGTH + 1)
+KEY_NORM_EPSILON = 1e-6
 
 # The int16 encodings of `wire.py` and of the KV cache.
 MAX_CODE = 32767
@@ -35,7 +43,7 @@ KV_SCALE_SIZE_BYTES = 4  # Per position and head, for the key and again for the 
 class Operation(NamedTuple):
     """`source`, `target` and `residual` are byte offsets in the workspace; `weights` and `factors` are addresses.
 
-    The `weights` of attention are its sinks, if not 0.
+    The `weights` of attention are its sinks, if not 0. Those of RECUR are a `RecurrentLayer`.
     """
 
     kind: int
@@ -85,6 +93,32 @@ class Batch(NamedTuple):
     active_count: int
     is_normalized: int
     routing_table: int  # A byte offset in the workspace.
+
+
+class RecurrentLayer(NamedTuple):
+    """The parameters of RECUR. Offsets are in bytes."""
+
+    has_only_output_rows: int  # Whether the results of the other rows are omitted.
+    key_head_count: int
+    value_head_count: int
+    key_size: int
+    value_size: int
+    convolution_length: int
+    channel_count: int
+    key_offset: int  # In a source row, which starts with the queries.
+    value_offset: int
+    strength_offset: int
+    step_offset: int
+    row_size_bytes: int
+    history_offset: int  # In this layer's state.
+    keys_offset: int  # In this layer's log.
+    updates_offset: int
+    decays_offset: int
+    state_offset: int  # Of this layer, in a page of states.
+    log_offset: int
+    taps: int  # The addresses of the fields of `RecurrentWeights`.
+    decay_rates: int
+    step_biases: int
 
 
 OPERATION_LENGTH, BATCH_LENGTH, SEGMENT_LENGTH = len(Operation._fields), len(Batch._fields), 4

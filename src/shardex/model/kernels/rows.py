@@ -10,6 +10,7 @@ from shardex.model.kernels.program import (
     FLOAT32,
     GELU,
     MAX_CHUNK_DEPTH,
+    SILU,
     SWIGLU_ALPHA,
     SWIGLU_LIMIT,
     TILE_ROW_COUNT,
@@ -70,6 +71,20 @@ def activate_row(operation: Operation, workspace: int, row: int) -> None:
             exponent = gate * broadcast_float(SWIGLU_ALPHA)
         value = gate / (one + simd.compute_exp(zero - exponent)) * up
         store_lanes(workspace + operation.target + 4 * (row * size + column), value, size - column)
+
+
+@register_kernel
+def gate_row(operation: Operation, workspace: int, row: int) -> None:
+    """Multiply a target row by the activations of a source row, or by that of its only column if `input_size` is 1."""
+    size, source = operation.output_size, workspace + operation.source + row * operation.source_stride
+    for column in range(0, size, 16):
+        gate = (
+            broadcast_float(simd.load_float(source)) if operation.input_size == 1 else load_vector(source + 4 * column)
+        )
+        numerator = gate if operation.activation_id == SILU else broadcast_float(1.0)
+        factor = numerator / (broadcast_float(1.0) + simd.compute_exp(broadcast_float(0.0) - gate))
+        target = workspace + operation.target + 4 * (row * size + column)
+        store_lanes(target, load_vector(target) * factor, size - column)
 
 
 @register_kernel

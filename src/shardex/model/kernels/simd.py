@@ -18,7 +18,7 @@ FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 COMPILER_OPTIONS = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 LANE_COUNT = 16
 I8, I16, I32, I64 = (ir.IntType(bit_count) for bit_count in (8, 16, 32, 64))
-F16, F32 = ir.HalfType(), ir.FloatType()
+F16, F32, F64 = ir.HalfType(), ir.FloatType(), ir.DoubleType()
 F32_VECTOR, I32_VECTOR = ir.VectorType(F32, LANE_COUNT), ir.VectorType(I32, LANE_COUNT)
 I16_VECTOR = ir.VectorType(I16, LANE_COUNT)
 _EXP_SERIES = np.polynomial.Chebyshev.interpolate(np.exp, 6, [-math.log(2) / 2, math.log(2) / 2])
@@ -224,6 +224,8 @@ load_integer = define_intrinsic(int64(int64), lambda builder, address: emit_load
 store_vector = define_intrinsic(void(int64, vector), emit_store)
 store_integer = define_intrinsic(void(int64, int64), emit_store)
 store_float = define_intrinsic(void(int64, float32), emit_store)
+load_double = define_intrinsic(types.float64(int64), lambda builder, address: emit_load(builder, F64, address))
+store_double = define_intrinsic(void(int64, types.float64), emit_store)
 broadcast_float = define_intrinsic(vector(float32), emit_broadcast)
 compute_fma = define_intrinsic(vector(vector, vector, vector), emit_fma)
 compute_max = define_intrinsic(vector(vector, vector), emit_max)

@@ -77,7 +77,7 @@ class WeightCheater(Cheater):
 class LayerSkipper(WeightCheater):
     """Skips one layer: with zero output projections, it adds nothing to the hidden state."""
 
-    skipped_parts: tuple[str, ...] = (".o_proj", ".down_proj", ".w2")  # Of tensor names.
+    skipped_parts: tuple[str, ...] = (".o_proj", ".out_proj", ".down_proj", ".w2")  # Of tensor names.
 
     def get_saved_share(self, job: Job) -> float:
         entry = job.block.manifest.blocks[job.block.block_index]

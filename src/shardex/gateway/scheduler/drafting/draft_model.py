@@ -68,7 +68,7 @@ class DraftStream:
         count = min(len(self._cached), len(self._requested) - 1)
         while not self._requested.startswith(self._cached[:count]):
             count -= 1
-        self.cache.truncate(count)
+        self.cache.truncate(count := self.cache.find_restorable_count(count))
         self._cached, self._prediction = self._cached[:count], None
         sequence = self._requested[: count + MAX_PASS_TOKEN_COUNT]
         # One tokenizer may be padded to two vocabulary sizes.

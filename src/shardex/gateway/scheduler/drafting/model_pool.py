@@ -11,7 +11,8 @@ from shardex.errors import ShardexError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.drafting.draft_model import DraftModel, DraftStream
 from shardex.manifest.schema import Manifest, VerifiedManifest
-from shardex.model.layout import compute_kv_size_bytes, compute_loaded_size_bytes
+from shardex.model.cache_layout import compute_cache_size_bytes
+from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.loading import load_draft_block
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
@@ -54,8 +55,8 @@ class DraftModelPool:
         entry.used_at_s = get_monotonic_s()
         capacity = min(request.max_position_count, draft.architecture.context_length)
         capacity = min(capacity, len(request.prompt_token_ids) + MAX_DRAFTED_TOKEN_COUNT)
-        size_bytes = compute_kv_size_bytes(
-            manifest.content.create_draft_manifest(), draft.architecture.layer_count, capacity
+        size_bytes = compute_cache_size_bytes(
+            manifest.content.create_draft_manifest(), range(draft.architecture.layer_count), capacity
         )
         if len(request.prompt_token_ids) >= capacity or not self._make_room(size_bytes):
             return None

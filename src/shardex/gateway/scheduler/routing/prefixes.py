@@ -38,7 +38,8 @@ class RetainedPrefixes:
             return None
         hashes = compute_prefix_hashes(request.account_id, model.manifest.manifest_id, token_ids[:-1])
         match = self._index.find_prefix(hashes)
-        if match is None or not self.is_worth_retaining(model, match[1]):
+        token_count = match[1] - match[1] % model.layout.prefix_stride if match else 0
+        if match is None or not token_count or not self.is_worth_retaining(model, token_count):
             return None
         members = [self._directory.get_member(member_id) for member_id in match[0].member_ids]
         # The gateway must see every byte of a suspect's edges.
@@ -47,7 +48,7 @@ class RetainedPrefixes:
             for member in members
         ):
             return None
-        return Prefix(match[0].ticket_id, match[1], members)
+        return Prefix(match[0].ticket_id, token_count, members)
 
     def add_prefix(self, request: GenerationRequest, ticket: Ticket, token_ids: Sequence[int]) -> None:
         """`token_ids` are those at the ticket's committed positions."""
