@@ -2,8 +2,8 @@
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.tolerance.experts qwen3_moe --request-count 100
 
-The weights are random. The routing has the shape of Qwen3-30B-A3B, Mixtral-8x7B, gpt-oss-20b or GLM-4.5-Air,
-and a request that of `full`.
+The weights are random. The routing has the shape of Qwen3-30B-A3B, Mixtral-8x7B, gpt-oss-20b, GLM-4.5-Air,
+Qwen3-Next or Qwen3.5-35B-A3B, and a request that of `full`.
 """
 
 import argparse
@@ -27,11 +27,19 @@ from shardex.model.reference import encode_tokens, open_model
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
 
 SIZES = {"hidden_size": 256, "num_attention_heads": 4, "num_hidden_layers": 16, "max_position_embeddings": 1 << 16}
+RECURRENT_SIZES = {
+    "head_dim": 64,
+    "linear_num_value_heads": 4,
+    "linear_key_head_dim": 128,
+    "linear_value_head_dim": 128,
+}
 ROUTING = {
     "qwen3_moe": {"num_experts": 128, "num_experts_per_tok": 8, "moe_intermediate_size": 64},
     "mixtral": {},
     "gpt_oss": {"num_local_experts": 32, "intermediate_size": 64, "head_dim": 64, "sliding_window": 128},
     "glm4_moe": {"n_routed_experts": 128, "num_experts_per_tok": 8, "moe_intermediate_size": 64, "head_dim": 64},
+    "qwen3_next": {"num_experts": 512, "num_experts_per_tok": 10, "moe_intermediate_size": 32} | RECURRENT_SIZES,
+    "qwen3_5_moe_text": {"num_experts": 256, "num_experts_per_tok": 8, "moe_intermediate_size": 64} | RECURRENT_SIZES,
 }
 BLOCK_COUNT = 4
 OUTPUT_TOKEN_COUNT = 211

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from tokenizers import Tokenizer
 
-from benchmarks.tolerance.members import TransformersBlock, TransformersExpertBlock
+from benchmarks.tolerance.members import TransformersBlock, TransformersFamilyBlock
 from benchmarks.tolerance.ties import create_tied_states
 from shardex.manifest.schema import KvDtype, WireDtype
 from shardex.model.arrays import Array
@@ -47,8 +47,8 @@ class Model:
 
     def create_transformers_block(self, block: Block, is_rounded: bool = True) -> TransformersBlock:
         """Unless `is_rounded`, its KV cache is float32, whatever the contract says."""
-        if self.manifest.architecture.experts:
-            return TransformersExpertBlock(block, self.directory, is_rounded and self.manifest.contract.is_kv_int16)
+        if self.manifest.architecture.experts or self.manifest.architecture.recurrence:
+            return TransformersFamilyBlock(block, self.directory, is_rounded and self.manifest.contract.is_kv_int16)
         return TransformersBlock(block, self.tensors, "" if is_rounded else "sdpa")
 
     def create_job_source(
@@ -122,7 +122,8 @@ def search_amplification(block: TransformersBlock, initial_rows: Array, step_cou
     """Return rows that maximize the last position's drift relative to its update (Adam)."""
 
     def add_noise(_module: torch.nn.Module, _inputs: object, products: torch.Tensor) -> torch.Tensor:
-        return torch.stack([products[0], products[1] * (1 + 1e-4 * torch.randn_like(products[1]))])
+        exact, noisy = products.reshape(2, -1)  # Some modules join the axes of sequence and position.
+        return torch.stack([exact, noisy * (1 + 1e-4 * torch.randn_like(noisy))]).reshape(products.shape)
 
     for module in block.layers.modules():
         if isinstance(module, torch.nn.Linear):

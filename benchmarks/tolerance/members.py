@@ -161,8 +161,8 @@ class TransformersBlock:
         return bytearray()
 
 
-class TransformersExpertBlock(TransformersBlock):
-    """The same for a mixture of experts, whose layers transformers loads from `directory`."""
+class TransformersFamilyBlock(TransformersBlock):
+    """The same for a model with experts or recurrent layers, which transformers loads from `directory`."""
 
     def __init__(self, block: Block, directory: Path, is_kv_int16: bool) -> None:
         self._block, self._choices = block, []
@@ -190,13 +190,16 @@ class TransformersExpertBlock(TransformersBlock):
         for index, layer in zip(self._layer_indices, self.layers, strict=True):
             window = architecture.get_window(index)
             is_visible = (distances >= 0) & (distances < (window.length if window else len(positions)))
-            states = layer(states, attention_mask=is_visible.float().log()[None, None], position_embeddings=rotations)
-            if not architecture.is_routed(index):
+            mask = None if architecture.get_recurrence(index) else is_visible.float().log()[None, None]
+            states = layer(states, attention_mask=mask, position_embeddings=rotations)
+            if architecture.experts and not architecture.is_routed(index):
                 self._choices.append(torch.arange(architecture.experts.active_count).repeat(states[..., 0].numel(), 1))
         return states
 
     def compute_digests(self, job: JobInput, job_index: int, job_count: int) -> bytearray:
         input_digests, digests = self._block.layout.read_input_digests(job.payload), bytearray()
+        if not self._choices:
+            return digests
         choices = torch.stack([each.unflatten(0, (job_count, -1))[job_index] for each in self._choices]).numpy()
         extend_digests(digests, input_digests, choices[:, : len(input_digests)], 0)
         return digests

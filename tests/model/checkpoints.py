@@ -2,12 +2,14 @@
 
 import json
 from pathlib import Path
+from typing import get_args
 from unittest import mock
 
 import safetensors.torch
 import torch
 from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForImageTextToText, Mxfp4Config
 
+from shardex.manifest.schema import RecurrentFamilyName
 from shardex.model.standin import write_standin
 
 ORIGINAL_LENGTH = {"original_max_position_embeddings": 64}
@@ -86,10 +88,10 @@ def write_checkpoint(directory: Path, config, dtype: torch.dtype = torch.float32
 
 
 def write_standin_like(directory: Path, model_type: str):
-    """Save four layers with a stand-in's tokenizer. In GLM, a dense layer precedes them."""
+    """Save four layers with a stand-in's tokenizer. In GLM, a dense layer precedes them; in Qwen3.5, a recurrent one."""
     write_standin(directory, "tiny", 0)
     (directory / "model.safetensors").unlink()
-    layer_count = 5 if model_type == "glm4_moe" else 4
+    layer_count = 5 if model_type in ("glm4_moe", *get_args(RecurrentFamilyName)) else 4
     settings = {"vocab_size": 1024, "num_hidden_layers": layer_count, "max_position_embeddings": 1024}
     return write_checkpoint(directory, create_config(model_type, **settings))
 
