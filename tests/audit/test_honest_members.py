@@ -34,7 +34,7 @@ def test_no_honest_member_is_convicted(standin, family, block_index):
         assert tally.counts["screen_disagreements"] == tally.counts["above_0.0001"] == 0
 
 
-@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe"])
+@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe", "qwen3_next"])
 def test_no_honest_member_of_a_mixture_of_experts_is_convicted(tmp_path, model_type):
     write_standin_like(tmp_path, model_type)
     model = Model(tmp_path, "float32", search_step_count=20)

@@ -25,7 +25,9 @@ from tests.support import fetch_metric, run_shardex, wait_until
 
 PROMPT_LENGTH = 80
 # Each family needs five member processes.
-FAMILY_NAMES = tuple(FAMILY_SETTINGS) if os.environ.get("SHARDEX_TEST_ALL_FAMILIES") else ("qwen3_moe", "gemma3_text")
+HAS_ALL_FAMILIES = bool(os.environ.get("SHARDEX_TEST_ALL_FAMILIES"))
+FAMILY_NAMES = tuple(FAMILY_SETTINGS) if HAS_ALL_FAMILIES else ("qwen3_moe", "gemma3_text")
+RECURRENT_NAMES = ("qwen3_5_moe_text", "qwen3_5_text", "qwen3_next")
 
 
 async def test_families_match_transformers_and_only_cheaters_are_convicted(start_cluster, tmp_path):
@@ -62,7 +64,7 @@ async def test_families_match_transformers_and_only_cheaters_are_convicted(start
     assert not cluster.registry.suspensions.rows
 
 
-@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe"])
+@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe", *RECURRENT_NAMES[: None if HAS_ALL_FAMILIES else 1]])
 async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(start_cluster, tmp_path, model_type):
     config = create_config(model_type, num_hidden_layers=8, max_position_embeddings=1024, initializer_range=0.1)
     oracle, name = write_checkpoint(tmp_path / "model", config), str(tmp_path / "model")
@@ -72,7 +74,8 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
     )
     body = {"model": name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
     pids, generator = {node.id: node.pid for node in cluster.description.nodes}, torch.Generator().manual_seed(0)
-    prompt = torch.randint(VOCABULARY_SIZE, [200], generator=generator).tolist()
+    prompt_length = 600 if model_type in RECURRENT_NAMES else 200  # Their first snapshot is at 512.
+    prompt = torch.randint(VOCABULARY_SIZE, [prompt_length], generator=generator).tolist()
 
     def assert_tokens_match(token_ids):
         """An int16 KV cache may decide a near tie otherwise."""
@@ -100,6 +103,8 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
         assert len(token_ids) == 400
         assert_tokens_match(token_ids)
         assert await fetch_metric(cluster, "failovers_total") > 0
+        assert await fetch_metric(cluster, "resumptions_total") > 0
+        assert await fetch_metric(cluster, "drafts_sent_total") > await fetch_metric(cluster, "drafts_accepted_total")
 
         cheater_ids = {(await cluster.add_member(behavior)).id for behavior in ("fewer-experts=1", "one-layer=1")}
 

@@ -26,7 +26,7 @@ def create_claims(block):
     return [(jobs[0], honest), (jobs[0], wrong)]
 
 
-@pytest.mark.parametrize("model_type", ["llama", "gemma3_text", "qwen3_moe", "gpt_oss"])
+@pytest.mark.parametrize("model_type", ["llama", "gemma3_text", "qwen3_moe", "gpt_oss", "qwen3_5_text"])
 async def test_streamed_block_reaches_the_same_verdicts(plane, tmp_path, model_type):
     node = await plane.start_replica("replica")
     write_standin_like(tmp_path / "model", model_type)
