@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Independent searches against the judge](framing-searches.md)
 - [Judging mixtures of experts](expert-routing.md)
 - [gpt-oss, GLM-4.5-Air, GGUF files and the speed of experts](expert-families.md)
+- [Recurrent layers: Qwen3.5 and Qwen3-Next](recurrent-layers.md)
 - [Measuring P4 against cheating strategies](cheating-strategies.md)
 - [Strategies designed from the documentation alone](docs-only-strategies.md)
 - [Followers that compute nothing](coalitions.md)

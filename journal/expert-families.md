@@ -99,13 +99,3 @@ One run of `benchmarks.experts_coop`, with the kernels of `c279d741`: gpt-oss-20
 
 All four members stayed active. The co-op served 689 s after its start. About 6 minutes of that were the publisher's: the reference widens 110 million MXFP4 weights per second, and the sample that measures
 the hidden states runs most experts of 21 layers.
-
-## Qwen3.5 and Qwen3-Next are not built
-
-Their recurrent state is 2 MiB per layer, and `KvCache.truncate` and `share_prefix` take any position.
-
-| Option | Obstacle |
-|---|---|
-| A snapshot per page, or a log of the recurrence's inputs | 24 to 32 KiB per position and layer, against 2 KiB for their attention layers. |
-| Sparse snapshots, and recomputing from the block's input | The recomputation may flip a near tie that the member has committed to, so it needs pinned routing in the kernels. |
-| A short log for rollbacks, and prefixes only at snapshots | The most promising. The scheduler must then quote prefixes at those positions, and reserve the snapshots' memory. |

@@ -19,6 +19,9 @@ from tests.model.checkpoints import create_config, write_mistral3_checkpoint
 FAMILY_VALUES = {
     "n_routed_experts": 7,
     "n_shared_experts": 2,
+    "shared_expert_intermediate_size": 9,
+    **dict.fromkeys(["linear_num_key_heads", "linear_num_value_heads", "linear_conv_kernel_dim"], None),
+    **dict.fromkeys(["linear_key_head_dim", "linear_value_head_dim"], None),
     "first_k_dense_replace": 2,
     "use_sliding_window": False,
     "norm_topk_prob": False,

@@ -160,6 +160,7 @@ def test_qwen3_next_matches_with_dense_layers_and_a_prediction_layer(tmp_path):
         ("qwen3", {"layer_types": ["linear_attention"] * 5}, "layer_types has linear_attention"),
         ("qwen3_next", {"layer_types": ["sliding_attention"] * 5}, "layer_types has sliding_attention"),
         ("qwen3_next", {"layer_types": ["linear_attention"]}, "layer_types has 1 entries"),
+        ("qwen3_next", {"layer_types": None, "full_attention_interval": 0}, "full_attention_interval=0"),
         ("qwen3_next", {"attn_output_gate": False}, "attn_output_gate"),
         ("qwen3_next", {"linear_key_head_dim": 257}, "key_size=257"),
         ("qwen3_next", {"linear_num_value_heads": 3}, "value_head_count=3"),

@@ -101,7 +101,7 @@ class _Config(msgspec.Struct):
     sliding_window_pattern: Annotated[int, msgspec.Meta(ge=1)] = 1
     max_window_layers: int = 0
     layer_types: list[Literal["full_attention", "sliding_attention", "linear_attention"]] | None = None
-    full_attention_interval: Annotated[int, msgspec.Meta(ge=1)] = 4
+    full_attention_interval: Any = 4  # Only families with recurrent layers read it.
     linear_num_key_heads: int = 16
     linear_num_value_heads: int = 32
     linear_key_head_dim: int = 128
@@ -335,7 +335,9 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
 def _create_recurrence(config: _Config) -> Recurrence:
     indices = range(config.num_hidden_layers)
     if config.layer_types is None:
-        layer_indices = tuple(index for index in indices if (index + 1) % config.full_attention_interval)
+        if not isinstance(interval := config.full_attention_interval, int) or interval < 1:
+            raise InvalidInputError(f"full_attention_interval={interval!r:.50} is not a positive integer")
+        layer_indices = tuple(index for index in indices if (index + 1) % interval)
     else:
         layer_indices = tuple(index for index in indices if config.layer_types[index] == "linear_attention")
     return Recurrence(

@@ -2,7 +2,14 @@
 
 from shardex.model.families.family import ExpertNames, Family
 
-RECURRENCE_SETTING_NAMES = ("attention_bias", "attn_output_gate", "full_attention_interval")
+RECURRENCE_SETTING_NAMES = (
+    "attention_bias",
+    "linear_num_key_heads",
+    "linear_num_value_heads",
+    "linear_key_head_dim",
+    "linear_value_head_dim",
+    "linear_conv_kernel_dim",
+)
 
 FAMILY = Family(
     ("Qwen3NextForCausalLM",),
