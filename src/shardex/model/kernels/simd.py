@@ -73,9 +73,9 @@ def emit_min(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value
     return builder.select(builder.fcmp_ordered("<", left, right), left, right)
 
 
-def emit_prefetch(builder: ir.IRBuilder, address: ir.Value) -> None:
+def emit_prefetch(builder: ir.IRBuilder, address: ir.Value, cache_level: int = 2) -> None:
     pointer = builder.inttoptr(address, I8.as_pointer())
-    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, I32(0), I32(2), I32(1))
+    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, I32(0), I32(4 - cache_level), I32(1))
 
 
 def emit_exp(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:

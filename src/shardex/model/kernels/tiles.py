@@ -155,11 +155,13 @@ def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: r
     line_count = max(CHANNEL_SIZES_BYTES[format_id] // 64 // sweep_count, 1)
     stride = builder.udiv(builder.add(stride, I64(sweep_count - 1)), I64(sweep_count))
     prefetch = _emit_offset(builder, prefetch, builder.mul(depth, stride), indices[0] // len(indices))
+    # For one row of codes, the L1 cache is up to a fifth faster, but not with AVX2; see journal/expert-families.md.
+    cache_level = 1 if HAS_AVX512 and is_quantized and row_count == 1 else 2
 
     def emit_prefetch(channel: ir.Value) -> None:
         address, line_stride = _emit_offset(builder, prefetch, channel, stride), builder.udiv(stride, I64(line_count))
         for line_index in range(line_count):
-            simd.emit_prefetch(builder, _emit_offset(builder, address, line_stride, line_index))
+            simd.emit_prefetch(builder, _emit_offset(builder, address, line_stride, line_index), cache_level)
 
     def emit_channel(channel: ir.Value, vectors: list[ir.Value]) -> None:
         for row in range(row_count):
