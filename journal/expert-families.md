@@ -86,6 +86,26 @@ What keeps one stream from 1.3 times the limit, for 4 layers of Qwen's shape:
 - Three threads run the products 2.2 to 2.3 times as fast as one.
 - Of 8.6 ms per pass, 0.9 are Python and the head, including 0.4 for the routing digests, and 0.7 are the router and the small operations.
 
+On three busy Zen 4 threads, a core decodes Q4 from its L2 cache at 16 GB/s, and only reads memory at 21 to 27. These changes were tried for one row, with 4 layers, in processes that took
+turns. Cells are the median ratios of times in three runs, for one thread and then three:
+
+| Change | Qwen | gpt-oss | |
+|---|---|---|---|
+| Prefetch into the L1 cache instead of L2 | 1.07, 0.97, 0.90; 0.96, 1.00, 0.97 | 0.84, 0.84, 0.77; 0.89, 0.88, 0.90 | Kept, with AVX-512. |
+| Prefetch 12 KiB ahead instead of 4 | 0.94, 0.95, 0.86; 1.01, 1.01, 0.98 | 0.97, 0.95, 1.04; 1.01, 1.00, 0.97 | Dropped. |
+| Decode half of the codes by masking them into a mantissa, for Zen 4's idle adders | 0.98, 1.00, 0.90; 1.00, 1.01, 0.96 | Not applicable | Dropped. |
+| That, and loads at byte offsets instead of shifts | 0.91, 1.00, 0.87; 1.02, 1.01, 0.99 | 1.00, 0.99, 1.03; 1.01, 1.03, 1.01 | Dropped. |
+
+The guess was that the instruction count would matter most, and the prefetch's target not at all. On 8 quiet Zen 3 cores with AVX2 and 6 layers, three alternating runs of two samples gave these tokens/s, so AVX2 keeps L2:
+
+| | Qwen | Its limit | gpt-oss | Its limit |
+|---|---|---|---|---|
+| L2 | 204, 192, 194, 163, 181, 183 | 323, 432, 188, 212, 336, 349 | 72, 72, 63, 72, 63, 64 | 104, 119, 102, 120, 87, 130 |
+| L1 | 204, 184, 177, 186, 162, 183 | 396, 253, 315, 344, 289, 249 | 55, 64, 57, 60, 38, 68 | 158, 140, 135, 121, 137, 133 |
+
+What is left is arithmetic: float32 needs at least one decoding instruction and one multiplication per 16 weights. Integer dot products on activations that are split into
+three or four bytes would need about half the instructions. They were not built, because their error is relative to a group's largest activation, which neither the contract nor the judge's noise covers.
+
 `benchmarks.kernels` gave all streams the same token, which would have sent them to the same experts. Each now has its own.
 
 ### A whole model

@@ -28,3 +28,39 @@ With 4 layers of that model's heads and a dense MLP of 2,048 in bfloat16, on one
 removed. A decode step took 25.4 ms either way. That is one run.
 
 The manifests and job sizes of the ten earlier families, plain and in Q4, were byte for byte the same before and after.
+
+`benchmarks.cold_steps` on `tiny`, in three alternating runs on one quiet Zen 3 core, took 142, 128 and 143 µs for a decode step after 1,260 positions before the change, and 127, 135 and 132 after it.
+Its prefill took 1,481, 1,433 and 1,508 µs, and then 1,436, 1,455 and 1,441.
+
+## Drift
+
+A state keeps its errors for as long as its head remembers. On random rows they average out. On rows that repeat, a machine rounds the decay and the sum alike at every position, so
+the error grows linearly, while the judge's noise was independent per product. The kernel avoids most of that: it multiplies decays in float64, and rounds the state once per chunk. But
+the contract allows any float32 order, such as transformers' update by position. So a noisy run multiplies the state after each chunk by factors that are equal in all chunks. Their RMS
+is the drift bound, which makes 3e-8 per position, about one rounding.
+
+`benchmarks.tolerance.recurrence`, with one layer whose heads have 128 channels. Cells are scores, and the floor is 1e-4:
+
+| Input | Positions | The kernel, with drift | Transformers, by position | Its share of the tolerance; without the repeated noise | A float16 state, which was convicted |
+|---|---|---|---|---|---|
+| Random rows | 4,096 | 3.0e-6 | 9.5e-7 | | 3.7e-3 |
+| One row | 4,096 | 2.7e-6 | 7.7e-5 | | 0.1 |
+| | 16,384 | 3.4e-6 | 3.2e-4 | 0.05; **3.2** | |
+| A row that neither decays nor updates | 4,096 | 2.1e-6 | 4.8e-5 | | 0.043 |
+| | 16,384 | 2.3e-6 | 2.1e-4 | 0.07; **2.1** | |
+| A row that only accumulates | 4,096 | 1.3e-6 | 4.5e-5 | | 0.021 |
+| A query that is orthogonal to its key | 4,096 | 5.4e-6 | 4.6e-5 | | 0.1 |
+
+Without that noise, an honest member would have been convicted on long, repetitive input, and the million comparisons, whose inputs are short, would not have shown it. With four layers and 600
+positions, honest scores were at most 2e-5.
+
+[The manual](../docs/tolerance.md) has a million comparisons for each of the three families, without a conviction. No input needed more than two noisy runs. Natural inputs score higher than in
+other families, up to 1.8e-3, and their screens disagree in up to 4 of 10,000 comparisons. The largest scores are those of single tokens. The likely reason is that a head's result is then its value times the product of
+its query and key, which can be near 0 before the norm. These models have heads of 20 channels; with Qwen3.5's real heads, 48 probes scored at most 7.2e-6.
+
+`benchmarks.tolerance.experts qwen3_5_moe_text --request-count 5`, with 8 of 256 experts, 4 layers per block and 1,366 positions, convicted none of 20 honest jobs, of which 3 had a flip. It suspended none of 10 spans, and
+convicted all 4 jobs with one expert fewer.
+
+## Not built
+
+GGUF files of these families, a snapshot at the end of each prompt, and drafts from their prediction layers.

@@ -90,8 +90,11 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
             return response
 
         async def send_request_and_count_drafts():
+            """Each request has another answer, so that some draft is rejected."""
+            prompt[-1] = (prompt[-1] + 1) % VOCABULARY_SIZE
             await send_request()
-            return await fetch_metric(cluster, "drafts_accepted_total") > 10
+            accepted_count = await fetch_metric(cluster, "drafts_accepted_total")
+            return 10 < accepted_count < await fetch_metric(cluster, "drafts_sent_total")
 
         await wait_until(send_request_and_count_drafts)
         response, token_ids = await send_request(), []
@@ -104,7 +107,6 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
         assert_tokens_match(token_ids)
         assert await fetch_metric(cluster, "failovers_total") > 0
         assert await fetch_metric(cluster, "resumptions_total") > 0
-        assert await fetch_metric(cluster, "drafts_sent_total") > await fetch_metric(cluster, "drafts_accepted_total")
 
         cheater_ids = {(await cluster.add_member(behavior)).id for behavior in ("fewer-experts=1", "one-layer=1")}
 

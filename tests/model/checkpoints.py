@@ -88,7 +88,7 @@ def write_checkpoint(directory: Path, config, dtype: torch.dtype = torch.float32
 
 
 def write_standin_like(directory: Path, model_type: str):
-    """Save four layers with a stand-in's tokenizer. In GLM, a dense layer precedes them; in Qwen3.5, a recurrent one."""
+    """Save four layers with a stand-in's tokenizer. GLM and the recurrent families get a fifth."""
     write_standin(directory, "tiny", 0)
     (directory / "model.safetensors").unlink()
     layer_count = 5 if model_type in ("glm4_moe", *get_args(RecurrentFamilyName)) else 4
