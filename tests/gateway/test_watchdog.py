@@ -232,6 +232,17 @@ def test_sustained_silence_is_measured_from_the_ping_and_not_from_the_step(model
     assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.002]], timeout_s=20, slack_s=100) == [None]
 
 
+@pytest.mark.usefixtures("margin_s")
+def test_prompt_on_a_busy_machine_does_not_leave_for_a_move_that_would_take_as_long(model, monkeypatch):
+    async def call(member, request, _timeout_s):
+        is_busy = member.round_trip_s > 0.001 and 0.9 < asyncio.get_running_loop().time() % 20 < 1.2
+        await asyncio.sleep(0.8 if is_busy else 0.001)
+        return None if isinstance(request, Ping) else member.report_progress()
+
+    monkeypatch.setattr(DelayedMember, "call", call)
+    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.002]], slack_s=2) == [None]
+
+
 class SlowMember(MemberState):
     def __init__(self, round_trip_s):
         super().__init__("member")

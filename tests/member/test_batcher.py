@@ -129,6 +129,17 @@ async def test_prompts_with_equal_timeouts_finish_one_after_another():
     assert [job.finished_at_s / duration_s for job in jobs] == pytest.approx([1, 2, 3, 4], abs=0.05)
 
 
+@run_in_virtual_time
+async def test_answer_that_takes_three_iterations_of_the_event_loop_waits_for_one_pass():
+    member = FakeMember(SMALL_PARAMETER_COUNT)
+    member.start_job(bytes(4000))
+    while not member.passes:
+        await asyncio.sleep(0)
+    for _ in range(3):
+        await asyncio.sleep(0)
+    assert len(member.passes) == 1
+
+
 @pytest.mark.parametrize("long_timeout_s", [60.0, 2.0], ids=["on time", "overdue"])
 @run_in_virtual_time
 async def test_short_prompt_overtakes_a_long_one(long_timeout_s):

@@ -70,6 +70,23 @@ async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, rou
     assert transfer_s / (get_time_s() - started_at_s) > min_utilization
 
 
+@use_virtual_clock
+async def test_new_link_with_the_window_of_a_used_one_needs_fewer_round_trips(peer):
+    async def time_sample(connection):
+        started_at_s = get_time_s()
+        connection.send(Sample(Priority.PREFILL, bytes(250_000)), Priority.PREFILL)
+        await peer.samples.get()
+        return get_time_s() - started_at_s
+
+    used, unused, new = [await peer.connect(1e8) for _ in range(3)]
+    durations_s = [await time_sample(used) for _ in range(5)]
+    new.window.inherit_size([used.window, unused.window, new.window])
+    assert await time_sample(new) < 0.04 < durations_s[0] / 2
+    size_bytes = used.window.size_bytes
+    used.window.inherit_size([unused.window])
+    assert used.window.size_bytes == size_bytes
+
+
 async def send_spaced_samples(peer, connection, sample_count):
     for _ in range(sample_count):
         connection.send(Sample(Priority.DECODE, bytes(8000)), Priority.DECODE)

@@ -49,6 +49,8 @@ MAX_BURST_TOKEN_COUNT = 8
 MIN_PIPELINED_JOB_COUNT = 3  # Fewer rows take as long even in Q4.
 _SPEED_WEIGHT = 0.25
 _TIMER_RESOLUTION_S = 0.001
+# Of the event loop, between two turns. A ping is read, answered and written in three, and would wait for a pass in each.
+_IDLE_ITERATION_COUNT = 4
 _get_cache, _get_sampling = operator.attrgetter("cache"), operator.attrgetter("ticket.sampling")
 
 
@@ -219,7 +221,13 @@ class Batcher:
                 self._prefill_timer.cancel()
             self._prefill_timer = self._loop.call_later(delay_s, self._schedule_turn)
         elif self._is_scheduled:
-            self._loop.call_soon(self._run_turn)
+            self._defer_turn(_IDLE_ITERATION_COUNT)
+
+    def _defer_turn(self, iteration_count: int) -> None:
+        if iteration_count:
+            self._loop.call_soon(self._defer_turn, iteration_count - 1)
+        else:
+            self._run_turn()
 
     def _take_decode_pass(self) -> Pass:
         """Take the pending steps of the streams of the oldest one's block."""

@@ -49,6 +49,10 @@ class Links:
     def list_near_ids(self) -> tuple[str, ...]:
         return tuple(key for key, each in self.connections.items() if each.read_min_round_trip_s() < NEAR_ROUND_TRIP_S)
 
+    def prepare_sending(self, link: Connection) -> None:
+        """All links share this member's uplink. A new one would otherwise need round trips to fit its first prompt."""
+        link.window.inherit_size(each.window for each in self.connections.values())
+
     def close_stale_links(self, previous_host: str) -> None:
         """After this member's public address has changed, its peers' routers drop the packets without a reset."""
         for connection in list(self.connections.values()):

@@ -222,6 +222,7 @@ class JobRunner:
                 job.source = self._links.connections[ticket.member_ids[block_index - 1]]
             if not ticket.relayed_edges[block_index + 1]:
                 job.destination = self._links.connections[ticket.member_ids[block_index + 1]]
+                self._links.prepare_sending(job.destination)
         except KeyError as error:
             job.fail(FailureCause.LINK, f"there is no link to member_id={error}")
             return None

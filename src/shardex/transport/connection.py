@@ -60,6 +60,7 @@ class Connection(TlsStream):
         self._dispatcher = dispatcher
         progress = ProgressClock(self._loop.time)
         self._sender = Sender(self._loop.time, progress)
+        self.window = self._sender.window
         self._caller = Caller(self, self._sender, progress)
         self._responder = Responder(self, self._sender, dispatcher)
         self._outbox: dict[Priority, list[Message]] = {}

@@ -6,7 +6,8 @@ applies there, so the sender keeps its backlog to itself. See journal/message-pr
 
 import collections
 import math
-from collections.abc import Callable
+import statistics
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from shardex.errors import ProtocolError
@@ -41,6 +42,13 @@ class SendWindow:
         self._bytes_since_checkpoint = 0
         self._sampled_at_s = -math.inf
         self._min_delay_s = math.inf  # Includes the offset between the two clocks, like every sample.
+
+    def inherit_size(self, windows: Iterable["SendWindow"]) -> None:
+        """Start from the typical size of the `windows` that have been used, unless this one has."""
+        if self._sampled_at_s == -math.inf:
+            sizes_bytes = [each.size_bytes for each in windows if each._sampled_at_s > -math.inf]
+            typical_bytes = statistics.median_high(sizes_bytes or [MIN_WINDOW_SIZE_BYTES])
+            self.size_bytes = min(typical_bytes, MAX_UNFILLED_WINDOW_SIZE_BYTES)
 
     def record_frame(self, size_bytes: int) -> bool:
         """Return whether a checkpoint must follow. Each acknowledgement wakes this process, so they are rare."""

@@ -203,7 +203,7 @@ class Watchdog:
         awaits_silent_member = False
         for block_index, member in enumerate(attempt.members):
             if member.is_unresponsive and self._can_replace(attempt, job, block_index):
-                if self._should_leave(job, member, now_s):
+                if self._should_leave(attempt, job, member, now_s):
                     self.fail_attempt(attempt, FailoverCause.SILENT, f"member_id={member.member_id} does not answer")
                     return
                 awaits_silent_member = True
@@ -225,10 +225,14 @@ class Watchdog:
             not attempt.ticket.is_retained and self._directory.has_other_scheduler(attempt.model.manifest)
         )
 
-    def _should_leave(self, job: Reservation, silent_member: MemberState, now_s: float) -> bool:
-        """Only a job that a move would keep on time leaves before the margin. In an overload, none would be."""
-        slack_s = job.get_deadline_s() - _predict_move_s(job) - now_s
+    def _should_leave(self, attempt: Attempt, job: Reservation, silent_member: MemberState, now_s: float) -> bool:
+        """Only a job that a move would keep on time leaves before the margin. In an overload, none would be.
+
+        A move repeats the time that the step has taken while its members answered.
+        """
         silent_s = now_s - self._pinged_at_s.get(silent_member, now_s)
+        answered_s = now_s - silent_s - max(attempt.issued_at_s, self._resumed_at_s) - self._ping_after_s
+        slack_s = job.get_deadline_s() - max(_predict_move_s(job), answered_s) - now_s
         if slack_s > 0 and silent_s > SILENCE_SLACK_SHARE * (silent_s + slack_s) and not self._planner.is_overloaded:
             return True
         is_paced = job.token_count and slack_s > 0 and self._planner.is_paced(job.costs)
