@@ -36,6 +36,7 @@ FILLED_JOB_COUNT = MAX_LAG_JOB_COUNT // 2  # The audit window keeps room for a f
 _HOLD_TOKEN_COUNT = 50
 _FRAME_GAP_SHARE = 0.7  # Of an even distance. With the rest, a delayed frame need not delay those behind it.
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
+_NEW_LINK_FACTOR = 2  # A queue of prompts takes this much longer while the windows of a route's links still grow.
 _MAX_FLOODING_COUNT = 2  # The prompts of more accounts are no flood: nearly every request would count as the first.
 _MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
 _MIN_REMOTE_NETWORK_S = 0.002  # Beyond it, the members do not share the scheduler's cores.
@@ -126,6 +127,7 @@ class RouteLoad:
         self.step_delay_s = 0.0  # What the cost model does not explain.
         self.lasting_delay_s = 0.0  # Its longer average. Without streams, it is that of the other routes.
         self._prompt_fit, self._shared_fit = LatencyFit(), shared_fit
+        self._has_first_token = False
         self._overdue_s = 0.0  # Of the prompts that still wait.
         self._prompt_utilization = 0.0  # The largest share of its slack that a recent prompt used.
         self._latency_sum_s, self._step_count = 0.0, 0  # Of the steps since the last update.
@@ -178,7 +180,8 @@ class RouteLoad:
 
     def predict_first_token_s(self, job: Reservation) -> float:
         """`job` is not on the route yet, as in the next method."""
-        compute_s = self._compute_prompt_s(job, self._prompt_fit.stretch if self.is_remote else math.inf)
+        measured_stretch = self._prompt_fit.stretch if self._has_first_token else 1 / _NEW_LINK_FACTOR
+        compute_s = self._compute_prompt_s(job, measured_stretch if self.is_remote else math.inf)
         return job.waited_s + self.predict_prompt_s(compute_s) + self._compute_contention_s(job)
 
     def predict_utilization(self, job: Reservation, shared_delay_s: float) -> float:
@@ -221,7 +224,7 @@ class RouteLoad:
         self._step_count += 1
 
     def record_first_token(self, job: Reservation, latency_s: float, now_s: float) -> None:
-        latency_s = min(latency_s - self.network_s, 2 * job.timeout_s)
+        latency_s, self._has_first_token = min(latency_s - self.network_s, 2 * job.timeout_s), True
         self._prompt_utilization = max(self._prompt_utilization, _compute_used_share(job, latency_s))
         if job.timeout_s == self.costs.min_timeout_s:  # A prompt with a longer one yields to others.
             self._prompt_fit.add_sample(job.predicted_s, latency_s)
