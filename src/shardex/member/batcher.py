@@ -49,7 +49,7 @@ MAX_BURST_TOKEN_COUNT = 8
 MIN_PIPELINED_JOB_COUNT = 3  # Fewer rows take as long even in Q4.
 _SPEED_WEIGHT = 0.25
 _TIMER_RESOLUTION_S = 0.001
-# Of the event loop, between two turns. A ping is read, answered and written in three, and would wait for a pass in each.
+# Of the event loop, between two turns. A ping is read, answered and written in three, which would each include a pass.
 _IDLE_ITERATION_COUNT = 4
 _get_cache, _get_sampling = operator.attrgetter("cache"), operator.attrgetter("ticket.sampling")
 
