@@ -49,7 +49,34 @@ No stream was late in either, since the slice has no refusal by another schedule
 In an overload, the delay varied between half and 1.5 times its target. Every lull opened a route of standbys, which had no history of its own and took streams for a minute.
 Without links in advance, 27 prompts waited for them uncounted and then started together.
 
+## What real processes added
+
+The slice's members slept for three times each prompt's pass, so that a second chain gains although the cores are few. One chain got 15 requests/s for 10 s, which is about 165 requests.
+Other programs shared the cores, so only large differences count. The last four rows are repeated runs of one seed, each in a new co-op.
+
+| Version | Refused | Late |
+|---|---|---|
+| No standby chain; three seeds | 52, 46, 14 | 0, 0, 0 |
+| The simulation's version | 35, 25, 11 | **7**, 0, 0 |
+| Not kept: an unmeasured route takes the scheduler's shared stretch | 67, 39 | 14, 2 |
+| A queue counts its member's reported wait for a core, and a surge keeps its standbys; the first seed again | 8, 2, 8; 44 | 0, 0, 0; 0 |
+| A slow member is compared with its own route | 23, 26 | 0, 1 |
+| Not kept: every link starts with a window of 256 KiB, whatever the uplink | 15, 5 | 0, 0 |
+| Instead, it starts with that of its member's other links; and the surge rule of the next section | 17, 17 | 0, **9** |
+| A route's queue counts twice until its first token | 14, 20, 16 | 0, 0, 0 |
+
+Two causes were new. A holder that the surge itself loaded answered pings later than the idle standbys, was judged slow, and its replacement made a third route. And the first burst on new links
+took 7 to 9 times its computation, against 3 on used ones. The inherited window did not end that, so TCP's own windows are the likely rest; a test shows only that it saves round trips.
+
+## Standbys for every delayed chain
+
+The first rule opened the standby chain whenever the holders were at 80% of admission's limit. On 1,512 members of separate machines at 450 requests/s, that was **worse**: 97.98% on time instead of 98.88%, and 59 frames
+per request instead of 44. Each was one run, with other changes between them. Chains of 7 or 8 blocks are that delayed all the time where machines are 75% busy, and their standbys' machines are as busy.
+The rule now follows the arrivals: new prompts must need a quarter of each chain's time. The simulated surge then has 99.91% on time, and its overload 34.9% with 0.03% late.
+
+The long chains' own delay is the subject of [frames that bunch](frame-spacing.md).
+
 ## Wrong guesses
 
-- **The send window of 48 KiB throttles a cold link.** A frame's time on the link rose only from 21 to 28 ms.
+- **The send window of 48 KiB throttles the holders.** A frame's time on their links rose only from 21 to 28 ms. It does matter on new links.
 - **Churn defers placement's moves for 30 s.** Only a member that is new to the registry does.

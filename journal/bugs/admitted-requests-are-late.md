@@ -30,6 +30,9 @@ fit the scheduler's limit whole, so an idle scheduler admits two of 8,000 tokens
 
 **Fix for remote members and saturated gateways.** [Busy machines](../busy-machines.md) has the limit of a remote scheduler, and that of a front end.
 
+**Fix for held tokens.** A busy gateway's tick held the tokens of streams with little lead until just before their deadlines; see [a change of leader](../leader-change.md).
+With that, 160 members and two gateways on 7 cores had no late request of 248 at `--steady full:60:20`, and none of 137 at `mixed:200:20`. These are about 3 and 10 times their capacity, in one run each, with 3 failovers in all.
+
 **What remains.** An idle scheduler admits a burst worth about 3 s of one core before it has measured any delay. With under two cores per scheduler, some of that burst is late.
 A scheduler also sees none of the time that a request has spent at another gateway.
 

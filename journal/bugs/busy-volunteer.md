@@ -35,5 +35,13 @@ several resumptions, which has another cause: a neighbour may report a broken li
 **Last fix.** Every attempt now waits 0.75 s longer, and a paced stream 2.5 s. It leaves sooner only if the [cost model](../cost-model.md) predicts that just this keeps it on time,
 so a pause makes no first token late that the short timeout would have saved. The run with busy loops was not repeated.
 
-**Tests.** `test_prompt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one` and `test_prompt_leaves_a_silent_member_early_if_only_that_keeps_it_on_time` in
+**On a machine that is loaded too.** The reproduction failed once in four runs, and in three of four beside seven busy loops per core instead of three. Those logs showed two causes:
+
+- A prompt that had already taken 1.5 s left a member after 0.5 s of silence, because the cost model predicted 0.03 s for a move. A move now counts as at least the time that the step has taken.
+- A ping is read, answered and written in three iterations of the event loop, and each included a prompt's pass. A member now leaves four iterations between two turns, which cut the pings' p90 from 0.25 to 0.19 s.
+
+Beside seven loops, old and new ran at the same time on three cores each, four times. The old had 3, 3, 0 and 2 failovers. The new had 0 and 2 with only the second change, and 0 and 0 with both.
+A member that is silent for about 1.2 s still cannot be told from a paused one.
+
+**Tests.** `test_prompt_on_a_busy_machine_does_not_leave_for_a_move_that_would_take_as_long`, `test_prompt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one` and `test_prompt_leaves_a_silent_member_early_if_only_that_keeps_it_on_time` in
 `tests/gateway/test_watchdog.py`, on paced and unpaced routes.

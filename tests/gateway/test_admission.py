@@ -327,3 +327,18 @@ def test_frames_of_a_divided_route_keep_a_distance_although_they_return_together
     gaps_s = [second - first for first, second in itertools.pairwise(sorted(sent_times_s))]
     assert len(gaps_s) > 1.5 * 2 / (route.network_s + route.latency_s)
     assert min(gaps_s) > 0.03
+
+
+def test_burst_on_a_remote_route_is_smaller_if_its_links_are_new_or_a_member_waits_for_a_core(simulate):
+    def count_admitted(is_used, core_wait_s):
+        simulation = simulate(model_count=1, chain_count=1, core_count=8.0, round_trip_s=0.04)
+        if is_used:
+            simulation.offer_request()
+            simulation.advance_time(0.5)
+        simulation.planner.record_report(simulation.holders["0", 1][0], HopTimes(compute_s=1, core_wait_s=core_wait_s))
+        simulation.planner.limit.max_level = 100.0
+        return sum(bool(simulation.offer_request(prompt_token_count=2000)) for _ in range(200))
+
+    used_count = count_admitted(True, 0.0)
+    assert 0.4 < count_admitted(False, 0.0) / used_count < 0.7
+    assert 0.25 < count_admitted(True, 2.0) / used_count < 0.5

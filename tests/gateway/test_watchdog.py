@@ -254,7 +254,14 @@ class SlowMember(MemberState):
 
 
 async def run_stream(
-    model, delays_s, step_s, first_slow_index=0, has_alternative=True, is_overloaded=False, round_trip_s=0.04
+    model,
+    delays_s,
+    step_s,
+    first_slow_index=0,
+    has_alternative=True,
+    is_overloaded=False,
+    round_trip_s=0.04,
+    standby_count=0,
 ):
     """Return the indices of the avoided members, and the number of tokens before the attempt ended.
 
@@ -268,7 +275,8 @@ async def run_stream(
     admission.limit.has_room = lambda *_: not is_overloaded
     attempt = mock.Mock(model=model, members=members, issued_count=1, committed_count=0, ended=loop.create_future())
     attempt.issued_at_s, attempt.end = loop.time(), attempt.ended.set_result
-    router = mock.Mock(count_preferred_members=lambda _: int(has_alternative), get_loaders=lambda _: [])
+    standbys = [[SlowMember(round_trip_s) for _ in range(standby_count)] for _ in members]
+    router = mock.Mock(count_preferred_members=lambda _: int(has_alternative), get_loaders=lambda key: standbys[key[1]])
     watchdog = Watchdog(types.SimpleNamespace(members={}), router, admission.planner, {attempt: job})
     tasks = asyncio.gather(watchdog.run(), admission.run())
     while job.token_count < TOKEN_COUNT and not attempt.ended.done():
@@ -297,6 +305,7 @@ async def run_stream(
         pytest.param([0, 0, 0.1, 0], 0.5, {"is_overloaded": True}, [2], [TOKEN_COUNT], id="no room elsewhere"),
         pytest.param([0, 0, 0, 0], 0.5, {}, [], [TOKEN_COUNT], id="delayed steps implicate no neighbour"),
         pytest.param([0.1] * 4, 0.5, {}, [], [TOKEN_COUNT], id="general overload"),
+        pytest.param([0.03] * 4, 0.5, {"standby_count": 1}, [], [TOKEN_COUNT], id="surge beside idle standbys"),
         pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {"round_trip_s": 1e-4}, [], [TOKEN_COUNT], id="shared busy cores"),
         pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {}, [2], range(8), id="separate busy machines"),
         pytest.param([0, 0.1, 0.1, 0], 0.5, {}, [1, 2], range(8), id="half of the machines are busy"),
