@@ -26,7 +26,14 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequen
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger import views
-from shardex.ledger.accounts import Account, Funding, Member, add_debts, compute_treasury_funding
+from shardex.ledger.accounts import (
+    Account,
+    Funding,
+    Member,
+    MissingSettlementBatchError,
+    add_debts,
+    compute_treasury_funding,
+)
 from shardex.ledger.batch import CheckCounts, get_job_check_id
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, RequestRecord
@@ -193,8 +200,11 @@ class LedgerReader:
 
     async def check_conservation(self) -> views.ConservationReport:
         """Check one snapshot of the ledger, which need not be idle."""
-        async with self._load_lock:
-            ledger = await retry_on_truncation(lambda: self._load_state(is_exact=True))
+        try:
+            async with self._load_lock:
+                ledger = await retry_on_truncation(lambda: self._load_state(is_exact=True))
+        except MissingSettlementBatchError as error:
+            return views.ConservationReport(False, [str(error)], {}, 0)
         return check_conservation(ledger.state, ledger.fundings, ledger.revision)
 
     def _is_suspect(self, member_id: str, record: RequestRecord) -> bool:

@@ -8,12 +8,18 @@ from operator import attrgetter
 from msgspec import Struct
 from msgspec.structs import replace
 
+from shardex.errors import VerificationError
+
 SETTLEMENT_JOB_COUNT = 2000
 SETTLEMENT_AGE_S = 24 * 3600
 SETTLEMENT_BATCH_DURATION_S = 3600
 # An interim record without a successor after this time is the last one of its request, whose gateway has crashed.
 INTERIM_RECORD_TIMEOUT_S = 600
 FENCED_CREDIT_TIMEOUT_S = 600  # For this long, an allowance that a fence has returned cannot be transferred.
+
+
+class MissingSettlementBatchError(VerificationError):
+    """A log refers to pending credit that the state lacks, so the checkpoint is corrupt."""
 
 
 class Funding(Struct, gc=False):
@@ -143,7 +149,9 @@ class Member(Struct, array_like=True):
         batches = self.settlement_batches
         if len(batches) > 1 and batches[-2].last_revision < revision <= batches[-1].last_revision:  # The usual case.
             return batches[-1]
-        return batches[bisect.bisect_left(batches, revision, key=attrgetter("last_revision"))]
+        if (index := bisect.bisect_left(batches, revision, key=attrgetter("last_revision"))) == len(batches):
+            raise MissingSettlementBatchError(f"a member's row lacks the settlement batch of revision={revision}")
+        return batches[index]
 
     def merge_interim_batches(self) -> None:
         """Merge every batch from the first that has a running job into the last, so that they settle together."""
