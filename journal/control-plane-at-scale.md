@@ -87,3 +87,27 @@ Now the first waits for one checkpoint, the page for none, and `/v1/members` rea
 
 With 6,000 members, 2 gateways and an idle ledger, five calls took 0.06 to 0.18 s for `/v1/audits`, 0.15 to 0.25 s for the page and 0.14 to 0.35 s for `/v1/members`. The gateway stalled for at most 65 ms,
 as it also does for `/v1/models` alone, whose context lengths take a pass over all members.
+
+## Twenty thousand members
+
+[Earlier runs](ledger-pools.md#settlement) settled and archived only 4,300 to 5,000 requests/s, which suggested dividing the settler among processes. But `benchmarks.settlement` times a catch-up, in which
+the archiver starts late and its last wait counts, and it shared three busy cores with etcd. The phase `ledger` of `benchmarks.control_plane` instead offers a steady rate to a running co-op, and samples both backlogs.
+
+A profile of 61,000 requests from an in-memory store, on one core of a busy machine, with rounds of 12 MiB:
+
+| The settler | us per request | Other work | us per request |
+|---|---|---|---|
+| Applying batches | 82 | Archiving | 34 |
+| Encoding payments | 8 | Compacting the payer index | 33 |
+| Settling, comparing rows and standings: 0.29 s per round | 28 | | |
+| All of it | 129 | | |
+
+The cost per round shrinks by itself under load, because rounds get longer. [The results](../docs/performance.md#ledger) on 32 idle cores were a level backlog at 6,000/s with 0.72 cores, and a saturated settler at 8,000/s.
+There, the most unsettled batches in the first and last 6 s were 3,554 and 3,596, 4,524 and 8,679, and 4,582 and 5,759. The limit of 7,500/s is my estimate from those slopes.
+
+So the settler stays one process, with a quarter more capacity than the target needs. Columns for the members' open batches could remove much of the 82 us, which are mostly cache misses, and would be the next step. They were not built.
+
+All three runs at 6,000/s reached my limit of 235 s before the final comparison of credit, and the first one's figures were lost. That comparison passed in all three at 8,000/s, which also changed the models' demand every 15 s.
+
+Nothing in the control plane broke: placement kept one leader, and no lease expired. Half of the 100 s until all members were admitted came after the last had its lease, so handshakes are not the only limit of a start.
+I suspect placement's 2,000 changes per round and its pause of 2 s, but did not measure that. A restart of the coordinators was not run at this size.
