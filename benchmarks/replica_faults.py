@@ -2,8 +2,8 @@
 
 Example: python -m benchmarks.replica_faults -- --standin-count 3 --replicas 6
 
-Each fault is followed by a phase without it. A model is affected if the stopped replicas are the only holders of one
-of its blocks. Arguments after `--` go to `shardex up`.
+Each fault begins after `--delay-s`, and is followed by a phase without it. With `--site`, it hits every third replica
+and gateway instead, and clients use the other gateways. Arguments after `--` go to `shardex up`.
 """
 
 import argparse
@@ -29,6 +29,7 @@ from shardex.testing.load_client import LoadTarget
 from shardex.testing.load_monitor import collect_samples, find_oldest_check_s, summarize_memory
 from shardex.testing.load_processes import run_load
 from shardex.testing.workloads import generate_arrivals
+from shardex.trust.identity import Role
 from tests.support import run_shardex, run_up_command
 
 SLOW_RUN_DURATION_S = 0.002
@@ -44,7 +45,8 @@ async def find_replica_pair(cluster_path):
     return min(names_by_pair.items(), key=lambda item: len(item[1]))
 
 
-def inject_fault(fault, processes, slowdown_factor, stopped):
+def inject_fault(fault, processes, slowdown_factor, delay_s, stopped):
+    stopped.wait(delay_s)
     if fault == "kill":
         for process in processes:
             process.kill()
@@ -69,13 +71,15 @@ def observe_health(cluster, stopped):
     return times_s, status
 
 
-def run_phase(cluster, target, fault, replicas, arguments):
+def run_phase(cluster, target, fault, nodes, arguments):
     description, stopped = cluster.description, threading.Event()
     schedule = arguments.workload, arguments.rate, arguments.duration_s
     arrivals = generate_arrivals(*schedule, len(target.models), target.models[0].context_length, secrets.randbits(32))
-    processes = [psutil.Process(node.pid) for node in replicas]
+    processes = [psutil.Process(node.pid) for node in nodes]
     with ThreadPoolExecutor() as executor, collect_samples(description) as samples:
-        injection = executor.submit(inject_fault, fault, processes, arguments.slowdown_factor, stopped)
+        injection = executor.submit(
+            inject_fault, fault, processes, arguments.slowdown_factor, arguments.delay_s, stopped
+        )
         observation = executor.submit(observe_health, cluster, stopped)
         try:
             run = run_load(target, arrivals, 1, description.nodes)
@@ -101,23 +105,31 @@ def main():
     parser.add_argument("--rate", type=float, default=100)
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--slowdown-factor", type=int, default=100)
+    parser.add_argument("--delay-s", type=float, default=0)
+    parser.add_argument("--site", action="store_true")
     parser.add_argument("up_arguments", nargs="*")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         cluster = stack.enter_context(run_up_command(Path(directory), *arguments.up_arguments))
         description = cluster.description
+        if arguments.site:
+            del description.api_urls[2::3]
         target = LoadTarget(description.api_urls, description.api_key, asyncio.run(fetch_target_models(description)))
         replica_ids, affected_names = asyncio.run(find_replica_pair(cluster.cluster_path))
-        replicas = [node for node in description.nodes if node.id in replica_ids]
-        print("affected:", *sorted(affected_names))
+        nodes = [node for node in description.nodes if node.id in replica_ids]
+        if arguments.site:
+            roles = Role.GATEWAY, Role.REPLICA
+            nodes = [node for role in roles for node in [each for each in description.nodes if each.role == role][2::3]]
+        else:
+            print("models of the block:", *sorted(affected_names))
         for fault in arguments.faults:
-            run_phase(cluster, target, fault, replicas, arguments)
-            for node in replicas if fault == "kill" else ():
+            run_phase(cluster, target, fault, nodes, arguments)
+            for node in nodes if fault == "kill" else ():
                 process = stack.enter_context(subprocess.Popen(node.command))
                 stack.callback(process.terminate)
                 node.pid = process.pid
-            run_phase(cluster, target, "recovery", replicas, arguments)
+            run_phase(cluster, target, "recovery", nodes, arguments)
 
 
 if __name__ == "__main__":
