@@ -74,6 +74,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Each gateway reads only what it owns](ledger-polls.md)
 - [Adopting the logs of a lost site](adoption-at-scale.md)
 - [The control plane with 200 gateways](control-plane-at-scale.md)
+- [Gateways watch only their own members](rosters.md)
 - [Settlement in a child process](settler-process.md), partly superseded by [ledger-format-4](ledger-format-4.md)
 - [Refunds without the archive](refunds.md)
 - [Charging only for what was sent](sent-tokens.md), partly superseded by [token-messages](token-messages.md)

@@ -77,7 +77,37 @@ Nearly all of a crash's delay is the ledger's adoption timeout of 4 s. Placement
 - **A long check delays its member's takeover.** A check of the 30 GiB model takes minutes, and a lost site makes thousands of provisional checks due at once. Members
   without an open check serve meanwhile, but a block whose every holder has one does not. Serving within 10 s there conflicts with the 400-job bound, unless the lag is
   durable. The stored ceiling above would resolve that.
-- **A planned move pauses a member at each draw** of a job that still runs at its old scheduler, until the verdict. Moving idle chains first avoids that.
+- **A planned move paused a member at each draw** of a job that still ran at its old scheduler, until [renewals on request](#renewals-on-request).
 - **A relayed screen passes through its scheduler's memory whole.** Edges are fetched in parts.
 - **A saved edge is sought at every gateway,** because a ticket does not name its own. That happens only for an adopted screen, or after both ends of an adopted check's edge have denied it.
 - **In screen mode, a busy model's gateways still connect to one another,** because screeners are uniform over the co-op.
+
+## Renewals on request
+
+At full size, the keys of claims grew from 600 to 8,900 per second within ten minutes. It was no leak. A claim of running jobs was rewritten twice a second, in two tables, until the moved member's last old stream
+ended, minutes later, and each new leader moved more members. A smaller run showed it: 8 keys/s rose to 458, and fell to 15 once the streams had ended.
+
+The same rule cost requests. Each draw at the old scheduler made its claim exclusive, and so did each draw of a close, at any front end, for a minute after a site's loss.
+
+A renewal only lets the new window forget the jobs that it has counted. So the new scheduler now asks for one after 16 jobs, and counts the time since as if it had an open check of its own: 64 jobs, and 400 in all.
+A draw then needs no write, and the renewal waits for its verdict. A close claims its drawn members in the same way, because it draws at that moment.
+
+| Option | Why not |
+|---|---|
+| One renewal for all members of a pair of gateways | Members scatter, so there may be half as many pairs as members (estimated). |
+| An interval that grows with the claim's age | The new scheduler's jobs may be short, and fill the window between two renewals. |
+| Answer a request with an exclusive claim while a check is open | Built first. With verdicts 20 s late, busy members reached 16 jobs and paused after all. |
+
+The gateways' production code ran in virtual time, with one chain that moved with 100 streams. Its new scheduler ran 2 jobs/s, 8% of jobs were drawn, and a verdict took 1 s.
+
+| | Before | After |
+|---|---|---|
+| Keys written per member | 849 | 211 |
+| Share of the first 50 s in which the chain was paused | 35% | 1% |
+
+On 42 gateways at 450 requests/s, the last row of the options cut the peak from 458 to 63 keys/s. After a site's loss, refusals then ended within 40 s; before, they lasted the whole minute. Adoption also changed between those runs.
+
+`audit_policy` stopped 640 of 640 cheaters with `--moves --workload short --rate 100 --self-paid-stake --count 10` and `--faults --count 20`, with at most 378 jobs past a skip's open check. It does not model closes, which `tests/gateway/test_closes.py` covers.
+
+**Adopted checks still pause their members,** and after a site's loss that is the largest cause of refusals. A lost gateway may have had 400 jobs of a member past a check, so its successor has no room that it can prove.
+The stored ceiling would give it some. But then a burst on any chain would wait for a write before it exceeded the ceiling, in every run and not only after a crash. It was not built. Replicas [judge those checks first](replica-resources.md#bursts-and-lost-sites) instead.

@@ -64,3 +64,36 @@ to 2 s after a replica returns, the status blames the oldest check on a member's
 
 The four checks of one 8,000-token SmolLM2-135M prompt used 3.7 of 4 cores for 8 s. In another run, all 3,821 requests to a second
 model succeeded during such a prompt and the 70 s after it.
+
+## Bursts and lost sites
+
+After the loss of a site, 12 replicas had 5,400 extra checks, and were busy for 40 s. Gateways logged hundreds of timeouts of replicas that were running, and members waited for their adopted checks behind all others.
+
+`python -m benchmarks.replica_pool` reproduces the timeouts in virtual time. A trace of the slowest checks showed the cause. A backlog is the age of the oldest call and arrives a second late, so every waiting call of every gateway
+moved to the one spare that looked idle, which then had 15 s of work.
+
+| Change | Its own effect, with one seed |
+|---|---|
+| Probes do not wait for one another, one failed probe avoids a replica, and a block has up to 8 spares | A site's loss, 30 replicas: the longest check fell from 12.5 to 9.6 s. |
+| A substitute for two lost holders | A random third of 30 replicas: 10.6 s. Before, some checks had no verdict after 120 s. |
+| A late call moves only to a holder with no backlog of any model | An overload of 30%: 1.02 to 1.03 computations per check, from 1.04 to 1.06. |
+| A gateway moves no call to a replica that has 2 MB of its calls | A tenth of the members, 30 replicas: 19.5 to 13.1 s, where the replicas' speed allows 12. Calls per check fell from 1.78 to 1.25. |
+| Checks that pause a member go first | 18 replicas: the p90 of adopted checks fell from 9.0 to 3.1 s, and their p99 from 16.5 to 5.7 s. |
+
+Together, with 154 gateways, 70 replicas, 40 models and 1,090 checks/s (650 at a site's loss), `--duration-s 20` and seed 0:
+
+| Fault | p99 and longest check before, s | After |
+|---|---|---|
+| None | 1.7, 2.9 | 1.8, 3.6 |
+| 7 replicas at a third of their speed | 1.9, 3.7 | 2.1, 3.9 |
+| 7 replicas silent | 3.7, 9.5 | 2.0, 6.0 |
+| A site silent, with its adopted checks and closes | 16.3, 18.7 | 8.3, 10.4 |
+| The p90 and p99 of those adopted checks | 11.7, 16.8 | 3.2, 4.3 |
+| Half of all jobs end at once | 18.8, 24.8 | 14.7, 17.1 |
+
+The simulation has no audit windows and no downloads, so it shows no refusals. Real processes ran once, on 4 cores: `replica_faults --site --faults pause --workload medium --rate 25 --duration-s 45 --delay-s 8` with
+60 members, 3 gateways and 6 replicas. None of 1,125 requests was refused, and no check was older than 1 s. 96 requests of the paused gateway's model were late.
+
+**What failed.** Taking spares at half of the holders' backlog, instead of a quarter, gained nothing. The first priority rule lapsed when an urgent model had started no batch for 0.25 s, which also happened while it merely waited for a core.
+
+**Left.** The busiest replica still judges twice the mean, because a block's checks prefer its first holder until that is late.
