@@ -105,7 +105,10 @@ The gateways' production code ran in virtual time, with one chain that moved wit
 | Keys written per member | 849 | 211 |
 | Share of the first 50 s in which the chain was paused | 35% | 1% |
 
-On 42 gateways at 450 requests/s, the last row of the options cut the peak from 458 to 63 keys/s. After a site's loss, refusals then ended within 40 s; before, they lasted the whole minute. Adoption also changed between those runs.
+On 42 gateways at 450 requests/s, a build with the last of those options cut the peak from 458 to 63 keys/s. After a site's loss, refusals then ended within 40 s; before, they lasted the whole minute. Adoption also changed between those runs.
+
+At full size (`ffb17c7d`), the keys levelled off at 1,500 to 2,200 per second. They reached 20,000 for 20 s after the loss of 7 gateways. Presumably many closing gateways join the same members, and each join or leave writes to every
+other claimant's table and may conflict.
 
 `audit_policy` stopped 640 of 640 cheaters with `--moves --workload short --rate 100 --self-paid-stake --count 10` and `--faults --count 20`, with at most 378 jobs past a skip's open check. It does not model closes, which `tests/gateway/test_closes.py` covers.
 

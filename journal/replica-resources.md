@@ -94,6 +94,9 @@ Together, with 154 gateways, 70 replicas, 40 models and 1,090 checks/s (650 at a
 The simulation has no audit windows and no downloads, so it shows no refusals. Real processes ran once, on 4 cores: `replica_faults --site --faults pause --workload medium --rate 25 --duration-s 45 --delay-s 8` with
 60 members, 3 gateways and 6 replicas. None of 1,125 requests was refused, and no check was older than 1 s. 96 requests of the paused gateway's model were late.
 
+At full size (`ffb17c7d`), the oldest check was 7 s after a replica machine was cut off, 25 s after a gateway machine, and 29 s after a tenth of the members. It reached **48 s** while one machine of each role was slowed.
+The slowed gateways' store calls timed out then, and they were fenced 14 times. I did not find which check waited.
+
 **What failed.** Taking spares at half of the holders' backlog, instead of a quarter, gained nothing. The first priority rule lapsed when an urgent model had started no batch for 0.25 s, which also happened while it merely waited for a core.
 
 **Left.** The busiest replica still judges twice the mean, because a block's checks prefer its first holder until that is late.

@@ -44,6 +44,8 @@ In screen mode, gateways still watch every row. A sample of screeners per gatewa
 On the 42 gateways above, with the same seeds, 491 kB/s became about 85, and the store's total fell from 6.4 to 5.6 MB/s. That run also had the new claims.
 Coverage is still gateways x changes of holders, with a twelfth of the former bytes in the benchmark and a seventh in that run.
 
+At full size and 2,000 requests/s, in ten minutes with faults (`ffb17c7d`), the store sent **23 MB/s**. Coverage was 0.9 of that. The ledger's reads changed too.
+
 **What failed.** `shardex up` reported a co-op as ready once the members' rows were, which was now before the gateways had them. It waits for the rosters too.
 
 ## `GET /v1/audits`

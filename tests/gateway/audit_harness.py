@@ -101,7 +101,7 @@ class Gateway:
 
         async def call(request, timeout_s, *_):
             await asyncio.sleep(timeout_s if other.is_paused else 0.01)
-            if other.task.cancelled() or other.is_paused:
+            if other.task is None or other.task.cancelled() or other.is_paused:
                 raise UnavailableError("the gateway is down")
             try:
                 return await handlers[type(request)](peer, request)
