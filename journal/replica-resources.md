@@ -95,7 +95,10 @@ The simulation has no audit windows and no downloads, so it shows no refusals. R
 60 members, 3 gateways and 6 replicas. None of 1,125 requests was refused, and no check was older than 1 s. 96 requests of the paused gateway's model were late.
 
 At full size (`ffb17c7d`), the oldest check was 7 s after a replica machine was cut off, 25 s after a gateway machine, and 29 s after a tenth of the members. It reached **48 s** while one machine of each role was slowed.
-The slowed gateways' store calls timed out then, and they were fenced 14 times. I did not find which check waited.
+The slowed replicas were not the cause: they kept up, and caused at most one timeout. The co-op's oldest check was 6 s old 30 s into the fault, and 35 s old 10 s later. So those checks entered the ledger already old,
+presumably as late records of the slowed gateways, whose store calls timed out and which were fenced 14 times.
+
+The replicas' memory was level until the members' loss, and then stayed 37% higher. Each withdrawn job left a reference cycle through its error's traceback, with its tensors, until a full collection. That cycle is gone; its share of the 37% was not measured.
 
 **What failed.** Taking spares at half of the holders' backlog, instead of a quarter, gained nothing. The first priority rule lapsed when an urgent model had started no batch for 0.25 s, which also happened while it merely waited for a core.
 

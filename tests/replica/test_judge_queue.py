@@ -4,8 +4,10 @@ import gc
 import os
 import threading
 import tracemalloc
+import weakref
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from shardex.audit.probe import create_probe_input
@@ -234,3 +236,21 @@ async def test_batch_that_exceeds_the_memory_is_judged_one_job_at_a_time(model):
     with contextlib.closing(JudgeQueue(hold_block, 1, 1 << 30)) as queue:
         await queue.judge_claims([model.create_claim(1, seed) for seed in range(3)])
     assert [batch[:2] for batch in model.batches] == [(1, 1)] * 3
+
+
+async def test_withdrawn_claim_is_freed_without_a_garbage_collection(model, queue):
+    async def judge_claim():
+        claim = model.create_claim(1, 0)._replace(output=(output := np.zeros(8, np.uint8)))
+        references.append(weakref.ref(output))
+        asyncio.get_running_loop().call_soon(queue.withdraw_claim, claim.manifest.manifest_id, 1, claim.key)
+        await queue.judge_claims([claim])
+
+    references = []
+    gc.disable()
+    try:
+        with contextlib.suppress(OverloadedError):
+            await judge_claim()
+        await asyncio.sleep(0.1)
+        assert (queue.judged_count, references[0]() is None) == (0, True)
+    finally:
+        gc.enable()

@@ -135,7 +135,10 @@ class JudgeQueue:
         completion = asyncio.gather(*futures, return_exceptions=True)
         completion.add_done_callback(lambda _: self._add_usage(queue, -job_count, -size_bytes))
         await asyncio.shield(completion)
-        return [future.result() for future in futures]
+        try:
+            return list(map(asyncio.Future.result, futures))
+        finally:
+            del futures, completion  # They hold an error whose traceback holds this frame, and so the claims' tensors.
 
     def withdraw_claim(self, manifest_id: str, block_index: int, key: bytes) -> None:
         """If the claim is queued and has not started, remove it. Its callers get OverloadedError."""
