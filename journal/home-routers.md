@@ -107,7 +107,7 @@ With 16 members, a second relayed edge of 12 is already a miss. `inference publi
 | `4783e417`, by jobs, alternating with those | 89%, 100%, **83%** | 87%, 100%, 87% |
 | `4783e417`, with chains counted equally | 93%, 100%, 100% | 93%, 100%, 100% |
 
-Three runs cannot show this gain; the simulation does. A count by jobs mostly measured which chains 25 bursts had drawn, so we changed the benchmark after the 83% run. Every member had jobs in all nine.
+Three runs cannot show this gain; the simulation does. A count by jobs mostly measured which chains 25 bursts had drawn, so we changed the benchmark after the 83% run. Every member had jobs in all nine. Without pauses between the bursts, one of five chains had no turn in about 50 s; under such load, all have one within 480 s.
 
 | Rejected, not built | Why |
 |---|---|

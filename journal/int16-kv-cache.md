@@ -20,6 +20,7 @@ while other programs ran on the machine's other 28; one run of 15 alternating ro
 | Warm: 128 rows after 2,048, less those after 512 | 797 | 620 | 581 | |
 
 - The bytes give the whole gain on busy cores, where attention is within 5 to 15% of reading. All 32 cores were not measured.
+- Two cores of a machine whose other 30 were overloaded, at 2302cca2: 103, 109 and 90 µs with float32, against 53, 62 and 50 with int16, so 1.76 to 1.95 times.
 - Reading each page once, with a running softmax, helps only where memory is not the limit. It also removed the scratch memory that grew with the context.
 - Prompt attention is now at 79% of the peak rate of FMAs, and at 91% with its exponentials. So queries along the vector lanes were not built. Short prompts
   gain nothing, because products dominate them.
@@ -74,8 +75,17 @@ on natural jobs and without the floor: the least, the median and the largest.
 | Honest, with the worst 16 flips per position | 0.07, 0.19, 0.36 | 0.09, 0.15, 0.27 |
 | Honest, with the worst 64 | 0.24, 0.46, 0.69 | 0.18, 0.28, 0.46 |
 
-Convicting half of those jobs on SmolLM2 needs a fifth of today's tolerance. But [searches against an honest member](framing-searches.md) have reached 0.40 of it with real drift, and 16 forced flips 0.56
+Convicting half of those jobs on SmolLM2 needs a fifth of today's tolerance. But [searches against an honest member](framing-searches.md) have reached 0.28 of it with real drift and an int16 cache (we first quoted a float32 cache's 0.40), and 16 forced flips 0.56
 on a searched input. So the two cannot be told apart without breaking P4. The cheat saves no arithmetic, and only the scales' bytes: 5.9% of the cache with heads of 32 channels, and 1.5% with 128.
+
+A later check tried two more ways, on 24 natural jobs each of `tiny` and SmolLM2-135M:
+
+| Option | Result |
+|---|---|
+| A fixed limit on natural jobs | Honest scores reach 2e-6 and 2.4e-5, and float16's start at 1.1e-4, so it would separate these. But a neighbour chooses the input, and honest natural jobs have scored up to 8.2e-4. |
+| Convict an output that matches a replay with a float16 cache | A cheater multiplies by 1.37 before it rounds. It is then 1.4e-4 to 8.5e-4 from that replay, which is further than float16 is from the contract. |
+
+What remains is routing. The cheat scored above half of the floor in 24 and 11 of those jobs, and an honest member in none, so its checks cost it work.
 
 With experts, 4 of 20 honest jobs flipped a near tie, against 3 of 20 with a float32 cache, so we made int16 their default too. A larger run had 28 of 160, against
 [26 of 320](expert-routing.md) with float32 earlier. So about twice as many of their screens disagree, and of their rebuilt caches are refused. None was convicted.

@@ -1,6 +1,6 @@
 # One conviction took 105 replays
 
-**Partly open.** A late position still takes 14, which is about 100 s on the 30 GiB model.
+**Partly open.** A late position still takes 13, which is about 100 s on the 30 GiB model.
 
 **Found by** model-run measurements at real size: 8 to 12 minutes on a 30 GiB model after 1,155 positions. On `tiny`, a skipped last block after 8,000 positions took 37 s of
 CPU time to convict, against 0.03 s to replay.
@@ -17,6 +17,7 @@ run took three replays.
    reference, so a defect only raises the tolerance.
 4. A gross error convicts after 10 runs or more; [Tolerance](../../docs/tolerance.md#the-judge) has the rule.
 5. The float64 reference multiplies square tiles. BLAS had copied all input rows for each 64 columns: 3.1 s for 512 rows by 5,120 x 13,824, against 2.0 to 2.3 s, which is its peak.
+6. A gateway reports a suspect as a failing holder, so placement replaces it at once. Its block used to wait for the verdict before a download began.
 
 Replays per conviction after 1,155 positions, for a skipped first / last position, with an int16 cache (`python -m benchmarks.tolerance.cost`, one thread, one run or a median of 3):
 
@@ -27,18 +28,20 @@ Replays per conviction after 1,155 positions, for a skipped first / last positio
 | With 4, at bd1c483 | 2.4 / 8.2 | 1.4 / 29 | 1.2 / 15.8 |
 | With the [test of attention scores](../framing-searches.md), at 647ad1b | 2.7 / 9.2 | 1.1 / 34 | 1.2 / 16.8 |
 | With 5, in passing checks; two runs | | | 1.2 / 14.3, and 1.2 / 13.9 |
+| The same in replays, at 4783e417, on a core of its own | | | 1.3 / 13.1 |
 
 The two smaller shapes ran NumPy's BLAS with AVX2 only, against kernels with AVX-512. The weights are random. A trained model's norms and scores
-err more, so it needs more runs; that was not timed. The target for a last position was 15 replays.
+err more: four jobs of prose on inner blocks of SmolLM2-135M needed 14 to 17 noisy runs, and took 1.1 to 1.3 / 33 to 47 replays. As many runs would take 17 to 20 on the 30 GiB shape, by calculation. The target for a last position was 15.
 
-The last row's runs shared their core's sibling with other work. Their separately timed replays took 58 and 41 s, which gives 12.0 and 16.6 replays, and 0.84 and 1.19 for a passing check.
-That check is one replay, so we divided by it instead. No run on a quiet machine confirms the figure.
+The fifth row's runs shared their core's sibling with other work. Their separately timed replays took 58 and 41 s, which gives 12.0 and 16.6 replays, and 0.84 and 1.19 for a passing check.
+That check is one replay, so we divided by it instead. In the last row, a replay took 50 s and a passing check 1.07 of that, while the machine's other cores were busy.
 
 **Open.** One replay, a reference of about 2.5 and ten noisy runs of about 1 remain, and each must cover the whole prompt. The member gets no job after the third run. Fewer runs need larger gaps to the noise than
-the test of linearity allows. Commitments to every layer's output would convict in one replay, but quadruple the evidence, and sampling layers weakens P4.
+the test of linearity allows. A run misses an amplified error with a probability of up to 49 times the largest error of a norm, and 1e-17 is needed because a neighbour can try seeds. With the 0.002 of SmolLM2
+that is 17 runs, and five would need 8e-6. Commitments to every layer's output would convict in one replay, but quadruple the evidence, and sampling layers weakens P4.
 `test_conviction_after_a_prompt_recomputes_it_at_most_six_times` in `tests/audit/test_judge.py` is an expected failure.
 
-**Cost.** If the suspect is a block's only holder, the model's requests wait or get 429 until the verdict. A mixture of experts gains only from 3: its routers see every position, and each
+**Cost.** If the suspect is a block's only holder, the model's requests wait or get 429 until the verdict or its replacement's admission. A mixture of experts gains only from 3: its routers see every position, and each
 run may show that a choice was a tie. The seeded noise changed, so saved evidence whose score was close to its tolerance may get another verdict.
 
 **Tried.**
@@ -48,5 +51,5 @@ run may show that a choice was a tie. The seeded noise changed, so saved evidenc
 - All runs in one batch, by estimate. It spreads the cost of widening the weights over the runs, which 3 removes altogether.
 - Noise that is 256 times as large, by arithmetic. It can pass over a narrow region that honest rounding hits.
 
-**Tests.** `test_member_gets_no_job_while_its_conviction_is_computed` in `tests/gateway/test_replica_status.py`. In `tests/audit/test_judge.py`: `test_framed_member_is_not_suspected`,
+**Tests.** `test_member_gets_no_job_while_its_conviction_is_computed` in `tests/gateway/test_replica_status.py`. `test_suspect_is_reported_at_once_so_that_its_replacement_loads_before_the_verdict` in `tests/gateway/test_directory.py`. In `tests/audit/test_judge.py`: `test_framed_member_is_not_suspected`,
 `test_smaller_error_needs_more_runs_of_only_its_row` and `test_conviction_after_a_prompt_recomputes_it_only_a_few_times`.

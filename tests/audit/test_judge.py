@@ -66,6 +66,12 @@ class Case:
         assert self.judge(output).is_mismatch
         assert not self.is_passed_by_screen(output)
 
+    def assert_only_noticed(self, output):
+        """The error is within the tolerance of an int16 cache. Above half of the floor, its member gets less work."""
+        verdict = self.judge(output)
+        assert not verdict.is_mismatch
+        assert verdict.score > self.manifest.contract.tolerance_floor / 2
+
 
 @for_each_block
 def test_drifting_member_passes(model, block_index):
@@ -79,11 +85,13 @@ def test_drifting_member_passes(model, block_index):
 @for_each_block
 @pytest.mark.parametrize("name", CHEATS)
 def test_altered_weights(model, block_index, name):
-    if name == "int12_mlp" and model[0].contract.is_kv_int16:
-        pytest.skip("12-bit weights are within the tolerance of an int16 cache")
     case = Case(model, block_index)
     tensors = CHEATS[name](case.tensors, case.manifest.blocks[block_index].start_layer)
-    case.assert_detected(Block(case.manifest, block_index, tensors).replay([case.job])[0])
+    (output,) = Block(case.manifest, block_index, tensors).replay([case.job])
+    if name == "int12_mlp" and case.manifest.contract.is_kv_int16:
+        case.assert_only_noticed(output)
+    else:
+        case.assert_detected(output)
 
 
 @for_each_block
@@ -91,6 +99,13 @@ def test_altered_weights(model, block_index, name):
 def test_coarser_kv_cache(model, block_index, dtype):
     case = Case(model, block_index)
     case.assert_detected(*TransformersBlock(case.block, case.tensors, ATTENTION_NAMES[dtype]).run_jobs([case.job]))
+
+
+@for_each_block
+def test_float16_cache_convicts_only_under_a_float32_contract(model, block_index):
+    case = Case(model, block_index)
+    (output,) = TransformersBlock(case.block, case.tensors, ATTENTION_NAMES["float16"]).run_jobs([case.job])
+    (case.assert_only_noticed if case.manifest.contract.is_kv_int16 else case.assert_detected)(output)
 
 
 @for_each_block
