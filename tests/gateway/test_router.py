@@ -303,6 +303,6 @@ def test_standbys_take_jobs_only_while_they_have_room_and_until_the_surge_has_pa
     for clock.now_s in range(1000, 1010):  # A delayed chain, and one long prompt per second.
         assert not is_shared(0.95, 0.1)
     assert [is_shared(0.95, 0.1) for _ in range(6)][-1]
-    assert [is_shared(0.6, 0.5), is_shared(0.5, 0.6), is_shared(1.2, 0.9)] == [True, False, False]
+    assert [is_shared(0.6, 0.5), is_shared(0.5, 0.6), is_shared(1.2, 1.1)] == [True, False, False]
     clock.now_s += 2
     assert not is_shared(0.95, 0.1)

@@ -36,9 +36,8 @@ MIN_STANDBY_DURATION_S = 20.0
 _RELAYED_EDGE_COST = 4  # A direct edge between regions costs 1, so no exchange gives up a direct edge for distance.
 # A model surges while its new prompts need this share of each chain's time. A chain that is merely delayed gets no
 # standbys: their machines are as busy, and their frames would add to that.
-SURGE_PROMPT_LOAD = 0.25
+SURGE_PROMPT_LOAD = 0.2
 SURGE_MEMORY_S = 1.0  # The time constant of that share, and how long a surge outlasts it.
-MAX_STANDBY_UTILIZATION = 0.8  # The rest is for their own models.
 _MAX_COUNTED_PROMPT_S = 0.05  # A few long prompts are no surge.
 
 _MemberFilter = Callable[[MemberState], bool]
@@ -217,7 +216,7 @@ class Router:
         if not job.prompt_s or self._now_s >= model.surge_until_s:
             return chain
         members = [each for each in model.standby_chain if each]
-        max_utilization = min(MAX_STANDBY_UTILIZATION, job.rate_route(chain).utilization)
+        max_utilization = min(1.0, job.rate_route(chain).utilization)
         is_better = self._can_take_job(job, members) and job.rate_route(members).utilization < max_utilization
         return members if is_better else chain
 
