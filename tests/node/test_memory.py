@@ -50,3 +50,24 @@ async def test_collection_interval_follows_the_amount_of_garbage(monkeypatch):
         await asyncio.wait_for(memory.collect_garbage_periodically(), 1000)
     intervals_s = [later_s - earlier_s for earlier_s, later_s in itertools.pairwise(times_s)]
     assert intervals_s == pytest.approx([60, 600, 150, 60, 120])
+
+
+@run_in_virtual_time
+async def test_long_collection_is_repeated_only_once_the_process_has_doubled(monkeypatch):
+    loop, times_s = asyncio.get_running_loop(), []
+    started_at_s = loop.time()
+
+    def collect_garbage():
+        times_s.append(loop.time() - started_at_s)
+        return 1_000_000
+
+    def read_memory():
+        sizes_bytes = [400, 400, 700, 300, 500, 600, 600, 600]  # By minute.
+        return mock.Mock(rss=sizes_bytes[round((loop.time() - started_at_s) / 60)])
+
+    monkeypatch.setattr(memory, "gc", mock.Mock(collect=collect_garbage))
+    monkeypatch.setattr(memory, "time", mock.Mock(thread_time=lambda: float(len(times_s))))
+    monkeypatch.setattr("psutil.Process", lambda: mock.Mock(memory_info=read_memory))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(memory.collect_garbage_periodically(), 430)
+    assert times_s == pytest.approx([60, 300])

@@ -3,12 +3,15 @@
 import asyncio
 import ctypes
 import gc
+import time
 from typing import NoReturn
 
 TRIM_INTERVAL_S = 30.0
 MIN_COLLECTION_INTERVAL_S = 60.0
 MAX_COLLECTION_INTERVAL_S = 600.0
 TARGET_GARBAGE_COUNT = 10_000  # Unreachable objects per collection.
+MAX_ROUTINE_PAUSE_S = 0.15
+MAX_GROWTH_FACTOR = 2
 _MMAP_THRESHOLD_BYTES = 8 << 20
 _M_ARENA_MAX = -8  # From glibc's malloc.h.
 _MAX_ARENA_COUNT = 1
@@ -47,10 +50,19 @@ async def trim_heap_periodically() -> NoReturn:
 async def collect_garbage_periodically() -> NoReturn:
     """The collector's threshold counts objects, not bytes. A gateway's lets thousands of closed connections stay.
 
-    A collection pauses a gateway with 500 streams for about 0.3 s, so it is rare while it finds little garbage.
+    A collection pauses a busy gateway for up to a second, which makes its new streams late. So it is rare while it
+    finds little garbage, and after a long one, the next waits until the process has grown by MAX_GROWTH_FACTOR.
     """
-    interval_s = MIN_COLLECTION_INTERVAL_S
+    import psutil  # Members import this module too, and need not spend memory on that.
+
+    interval_s, process, due_size_bytes = MIN_COLLECTION_INTERVAL_S, psutil.Process(), 0
     while True:
         await asyncio.sleep(interval_s)
+        if (size_bytes := process.memory_info().rss) < due_size_bytes:
+            due_size_bytes = min(due_size_bytes, MAX_GROWTH_FACTOR * size_bytes)
+            continue
+        started_at_s = time.thread_time()
         interval_s *= TARGET_GARBAGE_COUNT / (gc.collect() or 1)
         interval_s = min(MAX_COLLECTION_INTERVAL_S, max(MIN_COLLECTION_INTERVAL_S, interval_s))
+        is_long = time.thread_time() - started_at_s > MAX_ROUTINE_PAUSE_S
+        due_size_bytes = MAX_GROWTH_FACTOR * process.memory_info().rss if is_long else 0
