@@ -19,7 +19,7 @@ def test_surge_is_reported_at_once_with_its_refused_requests():
     meter = DemandMeter()
     for _ in range(6):
         run_second(meter, 3)
-    assert run_second(meter, 8, refused_count=15) == {"model": 13_000}
+    assert run_second(meter, 8, refused_count=15) == {"model": 23_000}
 
 
 def test_requests_that_try_every_scheduler_do_not_multiply_the_demand():

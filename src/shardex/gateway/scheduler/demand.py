@@ -44,8 +44,8 @@ class DemandMeter:
         self._samples.append(dict(self._token_counts))
         self._token_counts.clear()
         self._unreported_count += 1
-        surges = {
-            manifest_id: rate
+        surges = {  # The earlier sample may precede the surge, and would halve its first report.
+            manifest_id: max(rate, self._samples[-1].get(manifest_id, 0.0) / SAMPLE_INTERVAL_S)
             for manifest_id, rate in self._compute_rates(SURGE_SAMPLE_COUNT).items()
             if rate > SURGE_FACTOR * self._reported.get(manifest_id, 0.0) + MIN_SURGE_TOKENS_PER_S
         }

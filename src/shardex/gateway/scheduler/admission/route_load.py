@@ -37,6 +37,9 @@ _HOLD_TOKEN_COUNT = 50
 _FRAME_GAP_SHARE = 0.7  # Of an even distance. With the rest, a delayed frame need not delay those behind it.
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
 _NEW_LINK_FACTOR = 2  # A queue of prompts takes this much longer while the windows of a route's links still grow.
+# A backlog of prompts slows the steps after their measurement, and a late first token leaves no lead for that.
+_MIN_BACKLOG_COUNT = 4
+_MAX_JOINT_UTILIZATION = 1.7
 _MAX_FLOODING_COUNT = 2  # The prompts of more accounts are no flood: nearly every request would count as the first.
 _MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
 _MIN_REMOTE_NETWORK_S = 0.002  # Beyond it, the members do not share the scheduler's cores.
@@ -198,7 +201,10 @@ class RouteLoad:
         max_step_s = MAX_STEP_SHARE * self.costs.token_interval_s
         step_s = self._compute_step_s(job.step_s, 1)
         delay_s = max(self.step_delay_s, self.lasting_delay_s if self.streams else shared_delay_s)
-        return max(utilization, step_s / max_step_s, (step_s + delay_s) / (max_step_s + job.step_slack_s))
+        step_utilization = (step_s + delay_s) / (max_step_s + job.step_slack_s)
+        if self.is_remote and len(self.prompts) >= _MIN_BACKLOG_COUNT:
+            utilization = max(utilization, (utilization + step_utilization) / _MAX_JOINT_UTILIZATION)
+        return max(utilization, step_s / max_step_s, step_utilization)
 
     def take_frame(self, now_s: float) -> list[tuple[Reservation, Callable[[], None]]]:
         """Return the steps of the frame that is due, or none while it waits for a larger one."""

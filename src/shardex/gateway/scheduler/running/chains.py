@@ -45,6 +45,7 @@ SHARED_MODEL_ROUTE_TIMEOUT_S = 0.25  # For room in an audit window, if another s
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 IDLE_WINDOW_TIMEOUT_S = 30.0  # An idle gateway's requests wait this long for room in an audit window.
 MAX_FAILOVER_DELAY_S = 4.0  # New prompts may precede the recomputation of a stream that is this far ahead.
+MAX_SPREADING_PRESSURE = 0.85  # Below the 1 at which the load limit holds an overload.
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
 _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
 
@@ -249,7 +250,7 @@ class Chains:
     def _describe_job(self, job: Reservation) -> RoutedJob:
         planner, is_compute_bound = self.admission.planner, job.costs.is_compute_bound
         rate_route = functools.partial(planner.rate_route, job, now_s=get_monotonic_s())
-        can_add_chain = planner.pressure < 1 and not is_compute_bound
+        can_add_chain = planner.pressure < MAX_SPREADING_PRESSURE and not is_compute_bound
         prompt_s = job.prompt.hop_s if job.prompt and can_add_chain else 0.0
         return RoutedJob(job.manifest_id, job.sizes, is_compute_bound, rate_route, prompt_s)
 
