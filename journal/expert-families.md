@@ -103,6 +103,13 @@ The guess was that the instruction count would matter most, and the prefetch's t
 | L2 | 204, 192, 194, 163, 181, 183 | 323, 432, 188, 212, 336, 349 | 72, 72, 63, 72, 63, 64 | 104, 119, 102, 120, 87, 130 |
 | L1 | 204, 184, 177, 186, 162, 183 | 396, 253, 315, 344, 289, 249 | 55, 64, 57, 60, 38, 68 | 158, 140, 135, 121, 137, 133 |
 
+At `e6103953`, on those three Zen 4 threads with 6 layers and a host load of 30, as shardex / llama.cpp:
+
+| Shape | 1 stream | Its limit | 16 streams | Prompt of 512 |
+|---|---|---|---|---|
+| Qwen3-30B-A3B | 143 / 74, 128 / 85, 138 / 72 | 230, 227, 219 | 240 / 148, 236 / 153, 257 / 160 | 397 / 218, 434 / 235, 394 / 244 |
+| gpt-oss-20b | 80 / 32, 77 / 46, 76 / 41 | 68, a disturbed run; 90, 95 | 151 / 63, 133 / 74, 140 / 62 | 210 / 89, 212 / 89, 206 / 67 |
+
 What is left is arithmetic: float32 needs at least one decoding instruction and one multiplication per 16 weights. Integer dot products on activations that are split into
 three or four bytes would need about half the instructions. They were not built, because their error is relative to a group's largest activation, which neither the contract nor the judge's noise covers.
 
