@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Headroom for a model that surges, and a gateway with part of a core](surge-headroom.md)
 - [Why repaired chains refused requests](member-loss.md)
 - [Restarts, slow answers and sites](restarts-and-sites.md)
+- [Losing a site, and every fault with stock and resuming clients](site-loss.md)
 - [Chains with lasting links](lasting-chains.md)
 - [Frames in columns](frames.md)
 - [Holds and resuming clients](holds.md)

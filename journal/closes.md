@@ -30,7 +30,7 @@ its process, because a restarted gateway and a woken one both hold their log aga
 | A close carries the token IDs | Kept, as the first edge. |
 | A member that cannot supply its outer edge gets nothing beyond its last record, and is witnessed | Kept, in two closes: the first withholds that member's credit, so nobody else waits for it. |
 | A seed is published only once no attempt can be closed | Not needed. The closer draws under its own seed, after the last commitment, and a continuation has a new ticket. A member that recomputes such a draw must try the other gateways' seeds. |
-| A continuation names its request, previous attempt and paid position, and inherits the reservation | It names the first request and the paid position, and reserves the rest of the price again. The fence returns the old reservation, and an allowance cannot pass between logs. |
+| A continuation names its request, previous attempt and paid position, and inherits the reservation | It names the first request and the paid position, and reserves the rest of the old reservation again. The fence returns that, and an allowance cannot pass between logs. It first reserved 512 further tokens, which ended streams of nearly empty accounts with 402. |
 | One request ID finds all attempts | Kept. A continuation's batch writes a key under the first ID, in the same transaction. |
 
 ## Wrong guesses

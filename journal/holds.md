@@ -66,5 +66,4 @@ The OpenAI SDK also streamed one request at a time from 4 `tiny` members, in tur
 
 ## What remains
 
-- A continuation may land at its own front end. A second failure then takes both halves. The front end could disconnect its client at that point, but the next one does not know the earlier part's jobs, and would report `"jobs": null`.
-- If a scheduler dies after it has replayed to B and before its fence reaches A, both close the request. Only one gets the seal, so nothing is paid twice, but the other's further tokens are [unpaid](bugs/two-front-ends-close.md).
+[The loss of a site](site-loss.md) shortened the detection, and separated the halves of continuations too. It lists what still ends a stream. [Two front ends](bugs/two-front-ends-close.md) can still close one.

@@ -33,4 +33,4 @@ An answer of 657 s reached the SDK with its default timeout through a second gat
 
 Archiving and publishing still wait only for two machines. If they waited for two sites, the loss of one of two would fill the store with receipts.
 
-A stream whose prefix is worth reusing may have both halves at one site. Its scheduler must be the same from every gateway, or a later turn would pay for the whole conversation again.
+Unless its client resumes, a stream whose prefix is worth reusing may have both halves at one site. Its scheduler must be the same from every gateway, or a later turn would pay for the whole conversation again.

@@ -68,6 +68,10 @@ whose account cannot do that ends with 402 at once, before a withheld call is se
 Reserving only the withheld tokens' cost with each record would have missed a call that ends before its first record. The cost is that an account which could
 still pay for a stream's actual output, but not for its next 512 tokens, loses that stream.
 
+**With closes,** a paused scheduler's tokens reach no client after 2 s, and its front end charges the account within seconds of the fence. That shortens the race, and does not remove it: the returned
+credit can be spent before the close, and a gateway that is both halves can still be paused for any time. Keeping the credit for closes and continuations is the second rejected design above, since the ledger
+cannot tell a lost gateway's reservations from its free allowance.
+
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
 the two tests with `spent_elsewhere` in their names in `tests/api/test_billing.py`. The random schedules of
 `test_open_request_schedules.py` now require every account to pay exactly. The script on real processes passes: the requester pays 8,008,

@@ -6,10 +6,16 @@
 request's seal. If that is A, its close fixes the receipts at its own position. B's close expires, so B's response also waits 120 s for that record and ends with `"jobs": null`.
 Nothing is paid twice. A paused A usually has the fence in its socket, and the `compound-faults` fault that aims at this did not reach it.
 
+**Fix.** A close of a held stream waits 5 s longer if its scheduler has written to its log since that close began, because the scheduler may then have had another front end. No close of a
+stream that ended with its scheduler waits. A close that finds another's seal returns that one's record, so no response waits for 120 s.
+
+**Remainder.** A still wins if it loses the scheduler at the same time as B does, or if B is cut off from the store for longer than that. A client that forges an old `Last-Event-ID` can
+reach that case at a site that is cut off, until that site's leases expire.
+
 | Option | Why it is not built |
 |---|---|
-| A waits longer before it seals | A does not know that it was replaced, so every close would wait, and more would be lost with their front end. |
+| B records each attachment in the store before it sends a token | That is exact, but every stream of a lost site would wait for a write while the store elects a leader. |
 | B takes the seal after A's record is durable | A's final record fixes each receipt and its draw. B's further positions would be paid without a draw. |
 | B pays for them as a request of its own, as a continuation does | Sound, but two records would then hold one ticket, which the settler and the checks assume to be unique. |
 
-**Test.** The expected failure `test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoint` in `tests/gateway/test_closes.py`.
+**Tests.** `test_front_end_that_its_scheduler_outlived_lets_the_next_one_close`, and the expected failure `test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoint` in `tests/gateway/test_closes.py`.

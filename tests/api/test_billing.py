@@ -547,14 +547,6 @@ async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchang
     assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == TOKEN_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
-)
-async def test_crash_would_leave_no_sent_token_unpaid(exchange, registry):
-    await exchange.start_stream()
-    assert (await create_reader(registry.store, registry, endpoint=None).get_balance(MEMBER_ID)).pending_credit == 1
-
-
 def take_reservations(monkeypatch, engine, reserve):
     """Act as a fence does. `reserve` then replaces the allowances' own method."""
     allowances = engine.writer._allowances

@@ -267,7 +267,8 @@ async def test_tokens_that_are_written_after_their_scheduler_stops_are_paid(
 
 @pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])
 @pytest.mark.parametrize("is_queued", [False, True])
-async def test_front_end_writes_no_token_of_a_model_that_only_it_distrusts(exchange, error, is_queued):
+async def test_front_end_writes_no_token_of_a_model_that_only_it_distrusts(monkeypatch, exchange, error, is_queued):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.OUTAGE_TIMEOUT_S", 2)
     attempt = None if is_queued else await exchange.start_stream()
     sent_count = (await fill_stream(exchange)).sent_count if is_queued else 1
     with mock.patch.object(exchange.frontend.node.trust, "require", side_effect=error):

@@ -29,7 +29,7 @@ def excuse_tokens(streams: Sequence[Exchange], attempts: Attempts, outages: Sequ
 
 
 def _find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> set[int]:
-    """Return the indices of the tokens that may be unpaid: `gateway-crash-mid-stream` in the README's known issues."""
+    """Return the indices of the tokens that may be unpaid; see docs/credit.md#what-a-crash-leaves-unpaid."""
     excused_indices: set[int] = set()
     for connection in exchange.connections:
         for crash in outages:
