@@ -29,6 +29,7 @@ A stream starts with about 1.8 s of slack, and gains 0.4 s for each second that 
 - **A continued stream's client could move at once.** When all coordinators paused, continuations started and failed within seconds, and 3 of 19 open streams had no hold when their client arrived. It now moves after 5 to 10 s.
 - **A failed stream never needs its hold.** A partition with one chain hands a stream to its front end whenever a member leaves. If that front end is lost before it opens the continuation, no scheduler has the stream. Such a hold now stays for one more front end.
 - **A front end knows when its client has left.** After a partition of 29 s, it continued three streams that their clients had resumed elsewhere, and each was charged twice. It now needs a fresh TCP acknowledgement. Closing the connection instead would end every stream that a store outage has paused.
+- **A closed connection sends nothing.** A client's kernel delivered an abandoned request 26 s later, when the partition had ended, and its prompt was charged. Clients now reset their connections.
 - **Any hold with the right key is the current one.** A client that moved reached the site that was cut off, and read 109 unpaid tokens from the stream's first part.
 
 ## Measurements
@@ -40,4 +41,4 @@ MEASUREMENTS
 - The loss of both halves ends a stream. That takes two sites, or a second failure within 10 s of a continuation that only its front end's site could take.
 - So does a client's move while its stream has no hold: its scheduler is lost or has no lease, and the continuation has not started.
 - A client with a single URL, as behind a load balancer, is not redirected.
-- A new request that a front end starts after a partition is charged until the client's close arrives.
+- A new request that waited at a front end through a partition may start afterwards. It is charged until the client's reset arrives.

@@ -17,7 +17,7 @@ from shardex.cluster.description import ClusterDescription
 from shardex.errors import InsufficientCreditError
 from shardex.proxy.events import EventJoiner
 from shardex.proxy.server import serve_proxy
-from shardex.proxy.upstream import may_use_url
+from shardex.proxy.upstream import ResumingClient, may_use_url
 from tests.api.harness import (
     API_KEYS,
     BLOCK,
@@ -104,6 +104,22 @@ async def test_large_body_and_unreachable_co_op_get_errors_in_the_shape_of_their
             assert response.status == 503 and "Retry-After" in response.headers
             assert "no gateway is reachable" in (error := await response.json())["error"]["message"]
             assert error["type"] == "error"
+
+
+async def test_abandoned_connection_is_reset_so_that_its_unsent_request_is_dropped():
+    error = asyncio.get_running_loop().create_future()
+
+    async def read_to_end(reader, writer):
+        with contextlib.closing(writer):
+            error.set_result((await asyncio.gather(reader.read(), return_exceptions=True))[0])
+
+    async with await asyncio.start_server(read_to_end, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with ResumingClient([url], "key") as client:
+            await asyncio.gather(
+                asyncio.wait_for(client.open_response(url, "GET", "/", {}, b""), 0.2), return_exceptions=True
+            )
+        assert isinstance(await error, ConnectionResetError)
 
 
 async def test_client_that_disconnects_ends_its_generation_without_a_hold(gateway, proxy_url, session):

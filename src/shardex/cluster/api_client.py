@@ -2,7 +2,9 @@
 
 import asyncio
 import math
+import socket
 import ssl
+import struct
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
 from contextlib import aclosing, asynccontextmanager, suppress
 from http import HTTPStatus
@@ -49,9 +51,20 @@ def create_tls_context(authority_pem: str) -> ssl.SSLContext:
     return context
 
 
+def reset_on_close(connection: socket.socket) -> None:
+    """Otherwise the kernel still delivers an abandoned request when a partition ends, and the account pays for it."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    reset_on_close(connection := socket.socket(*address_info[:3]))
+    return connection
+
+
 def create_connector(authority_pem: str) -> aiohttp.TCPConnector:
     """It has no limit on connections, so a probe never waits behind requests."""
-    return aiohttp.TCPConnector(ssl=create_tls_context(authority_pem) if authority_pem else True, limit=0)
+    context = create_tls_context(authority_pem) if authority_pem else None
+    return aiohttp.TCPConnector(ssl=context or True, limit=0, socket_factory=_create_socket)
 
 
 class ApiClient:
