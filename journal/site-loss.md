@@ -34,7 +34,31 @@ A stream starts with about 1.8 s of slack, and gains 0.4 s for each second that 
 
 ## Measurements
 
-MEASUREMENTS
+`python benchmarks/stream_faults.py FAULT` runs 54 `tiny` members, 2 models, 9 gateways and three sites on 3 shared cores, with 8 `medium` requests/s for 30 s. Members delay each write by 20 ms, so about 50 streams are open.
+Half of the requests resume. The others only avoid unreachable gateways, as a load balancer would. No answer differed from the reference model in any run.
+
+For `pause-site`, old is `9738a558` and new is `2302cca2`, alternately with seeds 1 to 3. The changes were measured together, so none has a gain of its own.
+
+| | Old | New |
+|---|---|---|
+| Partitions moved after | 6.7, 5.5, 6.3 s | 2.9, 2.9, 3.3 s |
+| Late, of 120 resuming requests | 10, 10, 13 | 0, 0, 0 |
+| Late, of 120 stock requests | 7, 9, 4 | 0, 0, 0 |
+| Failed, resuming; stock | 0, 0, 0; 9, 10, 14 | 0, 0, 0; 9, 10, 13 |
+
+An earlier run of the new code, with seed 0, had 4 and 8 late. The manual has [every fault's result](../docs/performance.md#failures). Two rows failed in their first run:
+
+- With 500 ms per fsync, 6 of 240 requests got 503. After one failed confirmation, a write needed two more round trips within one timeout, so two gateways wrote nothing for 15 to 25 s. Each round trip now has its own.
+- A pause of all coordinators ended 3 streams, as described above. Before that, an independent check found that streams failed if their members' leases expired before their gateway's.
+
+Seven choices went through the proxy while their only scheduler was killed: `n=2`, penalties with log probabilities, a schema, a tool, a strict tool and a stop string. Their text and cost equalled those of an uninterrupted run.
+
+`promise_check --scenario sites --seed 6001` at `2302cca2` cut off or killed a site in eight ways. No admitted stream of a resuming client failed, and 1 of 68,412 tokens was unpaid. It passed 39 of 42 checks. Two failures were the abandoned
+request above, whose fix has only a unit test. The third was a cheater that was not yet convicted after 198 jobs.
+
+On the 1,512 members, `c1df6842` had the detection, the sites and the closes of this page, beside changes to adoption and claims. **87.3% of 110 s were on time, and 3 streams failed** with `hold_not_found`. Those misses are 2.3% of ten minutes, so
+the target was missed. The surviving gateways went from 0.38 to about 0.9 cores each, closes ended 8 to 25 s after the loss, and 2,112 requests were refused while the moved members waited for checks. The two causes of
+`hold_not_found` above were fixed afterwards.
 
 ## What remains
 
