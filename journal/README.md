@@ -32,6 +32,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Failover that recomputes one block](resumed-failover.md)
 - [Penalties, masks and log probabilities](token-selection.md)
 - [The CPU cost of a request](request-cost.md)
+- [The cost of a short request](short-requests.md)
 - [Making 750 members share 32 cores](batching.md), partly superseded by [cost-model](cost-model.md)
 - [Scheduling, admission and the cost of a chat request](scheduling.md), partly superseded by [cost-model](cost-model.md)
 - [One feedback limit on a gateway's admitted work](admission.md), partly superseded by [cost-model](cost-model.md)

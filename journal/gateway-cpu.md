@@ -28,6 +28,7 @@ So the two sides of a comparison ran at the same time on the same core, except w
 | | Writes to links per request | 19.1, 18.3 | 13.9, 13.8 |
 | One hasher and one comparison for a token's tags; fewer lookups | `frame_path`, unpaced; µs per token | 71.7, 67.2, 59.0 | 59.7, 56.6, 49.9 |
 | A member reads its CPU clock after sending | A step through the chain on 3 busy cores, mean and p90 in ms (a) | 82, 163 | 72, 138 |
+| A generation has no `cached_property`, which had moved its attributes into a dictionary | `frame_path` on Zen 4; µs per token | 51.7, 54.0, 50.3 | 50.5, 52.7, 48.0 |
 
 (a) One co-op of 48 members at 5 requests/s switched every 2 s between `thread_time` and `getrusage`, which does not reschedule. That removed the read before the pass too, which
 had 27% of the two reads' samples. The change itself was not timed.
@@ -47,7 +48,11 @@ A write to a client costs about 50 µs, half of it in the kernel.
 Outside its kernels, a hop costs a member 4 to 5 ms per prompt, 0.6 ms per frame and 27 µs per token. With six blocks and 70 frames, that is 28, 42 and 34 ms per request, so the target of 220 ms for all roles is
 missed too. A frame of 18 tokens makes 600 calls, and no line has over 6% of the samples. Fewer frames are the only large saving. An idle member takes 19 MiB PSS, 0.1% of a core and four wake-ups a second.
 
-The garbage collector takes about 0.3% of a gateway's core. With 200 streams, the full collection of each minute paused it for 41 to 112 ms, and a young one for 36 to 76.
+## Pauses of the garbage collector
+
+With 200 streams, the full collection of each minute paused a gateway for 41 to 112 ms, and a young one for 36 to 76. At 450 requests/s on 42 gateways, `py-spy` found each of 12 gateways in that
+collection for 0.20 to 0.45 s, which was 1.6% of their samples, and held back about 500 streams each. On one machine, two collections under `full` load took 0.15 and 0.19 s for 100,000 and 118,000 objects, and **found no garbage**.
+The interval therefore follows the garbage that the last collection found, from one minute to ten. Its effect on late requests was not measured.
 
 ## What failed
 
