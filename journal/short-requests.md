@@ -49,7 +49,22 @@ Old is `107da071`, and new has the changes above, and twenty unrelated commits.
 
 With 8, the gateways saturate, and refuse while a third of the machine idles. With 16, all roles compete for the cores, and each gateway's batches are smaller.
 
-RELEASE
+## Beside the release
+
+The same machine type and 12 gateways, in three alternating runs of `short:2000:8 short:2000:8 short:4000:10`. The release's benchmark uses one account, and ours 500.
+
+| | `066d9f5` | `acd2489e` |
+|---|---|---|
+| 2,000/s in a new co-op: on time, % | 64.8, 80.4, 95.6 | 93.1, 99.98, 98.1 |
+| 2,000/s again: on time, % | 100, 100, 100 | 99.3, 100, 100 |
+| First token, p50 / p99 ms | 82 / 441, 64 / 133, 74 / 292 | 117 / 617, 125 / 454, 114 / 430 |
+| On time if each later token had only 200 ms after the first, % | 97, 100, 99 | 73, 72, 72 |
+| CPU ms: gateways / members | 4.3 / 5.7, 3.7 / 4.5, 4.1 / 5.2 | 4.7 / 6.8, 4.3 / 5.4, 4.6 / 6.5 |
+| 4,000/s: on time per second | 2,665, 3,058, 2,626 | 2,492, 2,776, 2,542 |
+| Late, of those admitted | 3.6, 0.05, 0.6% | 6.2, 1.1, 9.8% |
+| CPU ms: gateways / members | 3.9 / 6.0, 3.7 / 4.8, 4.2 / 5.7 | 4.2 / 4.9, 3.9 / 4.7, 4.0 / 5.0 |
+
+So a new co-op is now faster than the release's, but **a warm one is still slower**: by 3 to 9% at the peak, and by 35 to 60 ms to the median first token. The gaps between its tokens probably come from the [ticks](gateway-cpu.md); that was not measured.
 
 ## What stands in the way
 
