@@ -177,13 +177,15 @@ def test_simulation_detects_too_few_draws():
     assert "cheater escapes" in run_scenario(scenario, 4)[1]
 
 
-def test_window_holds_through_moves_and_takeovers(monkeypatch):
-    results, violations = run_scenario(MOVING_CHEATER, 12)
+@pytest.mark.parametrize(("crash_interval_s", "run_count"), [(20, 12), (10, 6)])
+def test_window_holds_through_moves_and_takeovers(monkeypatch, crash_interval_s, run_count):
+    scenario = replace(MOVING_CHEATER, crash_interval_s=crash_interval_s)
+    results, violations = run_scenario(scenario, run_count)
     assert not violations
     assert min(count_events(results, "moves"), count_events(results, "takeovers")) >= 10
     assert max(result.max_lag_job_count for result in results) > MAX_LAG_JOB_COUNT / 2
     monkeypatch.setattr(lag.LagWindow, "apply_claim", lambda *_: None)
-    assert {"window exceeded", "stopped late"} <= set(run_scenario(MOVING_CHEATER, 2)[1])
+    assert {"window exceeded", "stopped late"} <= set(run_scenario(scenario, 2)[1])
 
 
 def test_member_between_schedulers_is_neither_witnessed_nor_excused(monkeypatch):

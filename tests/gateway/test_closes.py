@@ -133,6 +133,20 @@ async def test_close_limits_the_window_of_its_own_gateway_and_fills_that_of_the_
 
 
 @simulate
+async def test_close_fills_the_window_of_a_member_that_then_moves_to_its_gateway(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    frontend, request = await start_stream(harness, gateway)
+    harness.verdict_delay_s = 100
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "b")
+    await asyncio.sleep(2)
+    await run_jobs_until_paused(successor)
+    await harness.move_members(frontend)
+    await asyncio.sleep(3)
+    assert frontend.list_paused_ids() == ["b"]
+
+
+@simulate
 async def test_concurrent_closes_share_the_writes_of_their_claims(harness, gateway):
     successor, frontend = await harness.start_gateway("successor"), await harness.start_gateway("frontend")
     requests = [await gateway.open_request() for _ in range(40)]

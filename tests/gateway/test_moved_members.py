@@ -70,6 +70,22 @@ async def test_running_jobs_of_the_old_scheduler_count_and_their_draws_limit_the
 
 
 @simulate
+async def test_return_to_the_gateway_of_an_open_check_does_not_reset_the_window(harness, gateway):
+    other, request = await harness.start_gateway("other"), await gateway.open_request()
+    await harness.move_members(other)
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    harness.verdict_delay_s = 20
+    await request.commit_record(10, "b")
+    await asyncio.gather(*(other.run_request("") for _ in range(MIN_WINDOW_JOB_COUNT + 4)))
+    await harness.move_members(gateway)
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    await assert_stays_paused(gateway, "b", 10)
+    assert gateway.list_paused_ids() == ["b"]
+    await asyncio.sleep(10)
+    assert gateway.list_paused_ids() == []
+
+
+@simulate
 async def test_long_stream_at_the_old_scheduler_causes_writes_only_as_new_jobs_end(harness, gateway):
     other = await harness.start_gateway("other")
     await gateway.open_request()

@@ -8,6 +8,8 @@ may still have jobs or checks of the member. They announce those as claims, whic
   window also counts every job that ends here meanwhile, as it would past a check of its own.
 - Such a claim is renewed on request, which the new scheduler makes after RENEWAL_JOB_COUNT jobs. A draw needs no
   write, because the window already counts from before it. The renewal then waits for the verdict.
+- A gateway has not counted the jobs that ran elsewhere past such a draw. So that check fills its own window if it
+  becomes the member's scheduler.
 """
 
 import math
@@ -60,6 +62,7 @@ class LagWindow:
         self._stake_credit = 0
         self._open_checks: dict[Hashable, _CheckOffset] = {}  # Oldest first.
         self._blocking_check_ids: set[Hashable] = set()
+        self._exclusive_check_ids: set[Hashable] = set()  # Open when the member left, so it has had no job since.
         self._foreign_claims: dict[Hashable, _ForeignClaim] = {}  # By gateway.
 
     def update_limits(self, stake_credit: int, passed_check_count: int) -> None:
@@ -110,6 +113,13 @@ class LagWindow:
     def block_until_resolved(self, check_id: Hashable) -> None:
         """Keep the window full until `resolve_check(check_id)`."""
         self._blocking_check_ids.add(check_id)
+
+    def start_ownership(self) -> None:
+        """Block the window with each check that has opened while another gateway was the member's scheduler."""
+        self._blocking_check_ids |= self._open_checks.keys() - self._exclusive_check_ids
+
+    def end_ownership(self) -> None:
+        self._exclusive_check_ids = set(self._open_checks)
 
     def is_blocked_by(self, check_id: Hashable) -> bool:
         return check_id in self._blocking_check_ids

@@ -30,7 +30,9 @@ class Gateways:
                 member.scheduler_index = gateway_index
                 member.arrives_at_s = world.now_s + MAX_ARRIVAL_DELAY_S * world.gateway_random.random() ** 8
                 member.windows[previous_index].resolve_check(self)
+                member.windows[previous_index].end_ownership()
                 member.windows[gateway_index].block_until_resolved(self)
+                member.windows[gateway_index].start_ownership()
                 for index, row in enumerate(self._mirrored_rows):
                     member.windows[previous_index].apply_claim(index, None)
                     if index != gateway_index:

@@ -196,12 +196,14 @@ class Claims:
         other_claims = {key: claim for key, claim in claims.items() if key != self._writer.writer_id}
         if self._ownership.get_scheduler_id(member_id) == self._gateway_id:
             self._owned_members[member_id] = member = self._directory.get_member(member_id)
+            member.lag.start_ownership()
             self._apply_own_claims([member])
             for writer_id, claim in other_claims.items():
                 self._apply_other_claim(member, writer_id, claim)
         elif departed := self._owned_members.pop(member_id, None):
             self._departed_members.add(departed)
             departed.lag.resolve_check(self)
+            departed.lag.end_ownership()
             for writer_id in other_claims:
                 self._apply_other_claim(departed, writer_id, None)
 
