@@ -86,6 +86,7 @@ def test_withholding_pair_that_continues_is_convicted(monkeypatch):
     results, violations = run_scenario(scenario, 10)
     assert not violations and count_events(results, "checks suspended") >= 5
     assert all(result.cheater_state == "convicted" for result in results)
+    assert max(result.late_job_count for result in results) <= MAX_LAG_JOB_COUNT  # It includes those after a dispute.
     monkeypatch.setattr(checks, "SUSPENSION_DURATION_S", math.inf)
     assert "cheater escapes" in run_scenario(replace(scenario, burst_request_count=3000), 3)[1]
 
@@ -186,6 +187,15 @@ def test_window_holds_through_moves_and_takeovers(monkeypatch, crash_interval_s,
     assert max(result.max_lag_job_count for result in results) > MAX_LAG_JOB_COUNT / 2
     monkeypatch.setattr(lag.LagWindow, "apply_claim", lambda *_: None)
     assert {"window exceeded", "stopped late"} <= set(run_scenario(scenario, 2)[1])
+
+
+def test_stalled_check_limits_the_window_at_every_gateway(monkeypatch):
+    strategy = replace(STRATEGIES["pair withholds, skips 5%"], block_index=0)
+    scenario = Scenario(strategy, block_count=3, holder_count=1, gateway_count=4, workload_name="short")
+    scenario = replace(scenario, requests_per_s=100, move_interval_s=3)
+    assert not run_scenario(scenario, 6)[1]
+    monkeypatch.setattr(lag.LagWindow, "apply_claim", lambda *_: None)
+    assert "window exceeded" in run_scenario(scenario, 6)[1]
 
 
 def test_member_between_schedulers_is_neither_witnessed_nor_excused(monkeypatch):

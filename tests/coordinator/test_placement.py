@@ -23,6 +23,7 @@ from shardex.registry.records import BlockId, Capacity, MemberRecord
 from shardex.trust.identity import Identity
 
 COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1e6)
+UNSPREAD_COST = COST._replace(work=1e9)  # Four such chains saturate no scheduler.
 
 
 class Simulation:
@@ -385,7 +386,9 @@ def test_partitions_hold_about_four_whole_chains_on_different_gateways(holder_co
 
 
 def test_busy_model_gets_smaller_partitions_until_its_demand_has_fallen():
-    simulation = Simulation([4], 32, gateway_count=7).run_for(20)  # With 8, the model would be spread.
+    simulation = Simulation([4], 32, gateway_count=8)
+    simulation.block_costs["model-0"] = (UNSPREAD_COST,) * 4
+    simulation.run_for(20)
     for demand, expected_chain_counts in ((1000, [4, 4]), (50_000, [2] * 4), (2000, [2] * 4), (0, [2, 3, 3])):
         simulation.demand = {"model-0": demand}
         assert simulation.run_for(200).count_chains("model-0") == expected_chain_counts
@@ -424,15 +427,21 @@ def test_neither_id_nor_order_of_joining_selects_a_partition():
         assert sum(map(operator.eq, partition_ids, partition_ids[distance:])) < 12
 
 
-def test_large_co_op_spreads_its_demand_over_all_gateways():
+@pytest.mark.parametrize("cost", [COST, UNSPREAD_COST], ids=["spread", "unspread"])
+def test_large_co_op_spreads_its_demand_over_all_gateways(cost):
     simulation = Simulation([4 + index % 5 for index in range(40)], 6000, gateway_count=70)
+    simulation.block_costs = {name: (cost,) * len(costs) for name, costs in simulation.block_costs.items()}
     simulation.demand = {name: 640_000 / (index + 1) for index, name in enumerate(simulation.block_costs)}
     simulation.run_for(8)
     sizes = collections.Counter(record.partition_id for record in simulation.records.values())
     loads = estimate_partition_loads(simulation.partitions, sizes, simulation.demand)
     totals = sum_scheduler_loads(simulation.partitions, loads, simulation.gateway_ids).values()
     assert max(totals) < 1.4 * statistics.mean(totals)
-    assert {count for name in simulation.block_costs for count in simulation.count_chains(name)} <= {1, 2, 3, 4, 5}
+    for counts in map(simulation.count_chains, simulation.block_costs):
+        if cost is COST and counts[0] == 1:  # Only to reach a quarter of the gateways.
+            assert len(counts) == min(sum(counts), 70 // 4) and counts[-1] <= 2
+        else:
+            assert set(counts) <= {2, 3, 4, 5}
 
 
 def test_many_new_members_wait_until_all_models_are_published():

@@ -46,5 +46,8 @@ async def test_listed_context_length_is_the_longest_that_is_served(start_cluster
         body = {"model": "standin-0", "prompt": [5], "ignore_eos": True}
         with pytest.raises(ApiError, match="context_length_exceeded"):
             await client.post_json("/v1/completions", body | {"prompt": [5] * 2000})
+        verified_body = body | {"verification": "full"}  # It reserves all of `max_tokens`.
+        with pytest.raises(ApiError, match="context_length_exceeded"):
+            await client.post_json("/v1/completions", verified_body | {"max_tokens": length})
         response = await client.post_json("/v1/completions", body | {"max_tokens": 32_000})
         assert (response["usage"]["total_tokens"], response["choices"][0]["finish_reason"]) == (length, "length")

@@ -65,6 +65,7 @@ async def test_absent_replicas_are_named_and_delay_checks_only_without_a_substit
 
             assert (await wait_until(find_both_replicas))[0]["models"] == []
             await send_requests(client, model_names[0], 640)  # A substitute fetches the block from its member.
+            await send_requests(client, model_names[1], 320)
         with pause_nodes([node for node in cluster.list_nodes(Role.REPLICA) if node is not killed]):
 
             async def get_delayed_status():

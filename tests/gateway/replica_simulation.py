@@ -8,6 +8,8 @@ from types import SimpleNamespace
 from typing import NamedTuple
 from unittest import mock
 
+from msgspec.structs import replace
+
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import GetBacklog, JudgeJobs
@@ -88,26 +90,27 @@ class Replica:
 class Simulation:
     def __init__(self, model, monkeypatch, seed, size=Size()):  # noqa: B008
         self._random, self._size = random.Random(seed), size
-        content, layout = model.manifest.content, model.layout
-        manifests = {str(i): SimpleNamespace(manifest_id=str(i), content=content) for i in range(size.model_count)}
-        self._models = [SimpleNamespace(manifest=each, layout=layout) for each in manifests.values()]
+        contents = (replace(model.manifest.content, name=str(index)) for index in range(size.model_count))
+        manifests = {each.name: SimpleNamespace(manifest_id=each.name, content=each) for each in contents}
+        self._models = [SimpleNamespace(manifest=each, layout=model.layout) for each in manifests.values()]
         self._weights = [1 / rank for rank in range(1, size.model_count + 1)]
         self.replicas = replicas = {str(index): Replica(manifests, size) for index in range(size.replica_count)}
         holder_ids = collections.defaultdict(self._draw_holders)
         services = [SimpleNamespace(address=NodeAddress(each, "host", 1)) for each in replicas]
-        registry = mock.Mock(list_services=lambda _: services)
+        self.registry = registry = mock.Mock(list_services=lambda _: services)
+        registry.list_current_manifests = manifests.values
         registry.declined_blocks = SimpleNamespace(rows={})
         module = "shardex.gateway.scheduler.auditing.judges"
         monkeypatch.setattr("shardex.registry.replicas._list_stored_holders", lambda _, *key: list(holder_ids[key]))
         monkeypatch.setattr(f"{module}.ConnectionPool", lambda *_: mock.Mock(connections=replicas))
         monkeypatch.setattr("shardex.replica.judging._verify_batch", lambda _: asyncio.sleep(0))
         trust = SimpleNamespace(is_revoked=lambda _: False)
-        self._gateways = [Judges(None, registry, trust) for _ in range(size.gateway_count)]
-        self._schedulers = [self._gateways] * size.model_count
+        self.gateways = [Judges(None, registry, trust) for _ in range(size.gateway_count)]
+        self._schedulers = [self.gateways] * size.model_count
         if size.site_count:
             counts = (max(3, round(2 * size.gateway_count * each / sum(self._weights))) for each in self._weights)
-            self._schedulers = [self._random.sample(self._gateways, count) for count in counts]
-        self._probers = [asyncio.create_task(each.prober.run()) for each in self._gateways]
+            self._schedulers = [self._random.sample(self.gateways, count) for count in counts]
+        self._probers = [asyncio.create_task(each.prober.run()) for each in self.gateways]
 
     def get_rate_per_s(self, utilization):
         return utilization * len(self.replicas) * self._size.positions_per_s / (MEAN_POSITION_COUNT + 250)
@@ -144,7 +147,9 @@ class Simulation:
                 return holder_ids
 
     async def _run_check(self, is_urgent=False):
-        (model_index,) = self._random.choices(range(len(self._models)), self._weights)
+        return await self.run_model_check(*self._random.choices(range(len(self._models)), self._weights), is_urgent)
+
+    async def run_model_check(self, model_index, is_urgent=False):
         model = self._models[model_index]
         count = min(round(MEAN_POSITION_COUNT * self._random.lognormvariate(-0.245, 0.7)) + 1, 4000)
         block_index = self._random.randrange(model.layout.block_count)

@@ -1,12 +1,14 @@
 """Checks reach the replicas that can judge them, and an overload adds no work."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
-from shardex.gateway.health import MAX_CHECK_AGE_S
+from shardex.gateway.health import MAX_CHECK_AGE_S, HealthMonitor
 from shardex.gateway.prober import MAX_IDLE_PROBE_COUNT
 from shardex.gateway.scheduler.auditing import judges
+from shardex.registry.records import DeclinedBlocksRecord
 from tests.gateway.replica_simulation import Simulation, Size
 from tests.virtual_time import run_in_virtual_time
 
@@ -58,6 +60,24 @@ async def test_substitute_judges_a_block_whose_holders_are_both_silent(model, mo
 
 
 @run_in_virtual_time
+async def test_absent_replicas_without_a_substitute_delay_only_their_model_and_are_named(model, monkeypatch):
+    simulation = Simulation(model, monkeypatch, seed=0, size=Size(gateway_count=1, replica_count=6, model_count=2))
+    lost_ids = judges.list_holders(None, "0", 0)
+    record = DeclinedBlocksRecord(frozenset({("0", 0)}))
+    simulation.registry.declined_blocks.rows = dict.fromkeys(simulation.replicas.keys() - lost_ids, record)
+    for replica_id in lost_ids:
+        simulation.replicas[replica_id].is_running.clear()
+    delayed_checks = asyncio.gather(*(simulation.run_model_check(0) for _ in range(100)))
+    await asyncio.sleep(MAX_CHECK_AGE_S)
+    assert max([await simulation.run_model_check(1) for _ in range(100)]) < 1 and not delayed_checks.done()
+    scheduler = mock.Mock(get_replica_prober=lambda: simulation.gateways[0].prober)
+    (problem,) = HealthMonitor(mock.Mock(registry=simulation.registry), scheduler, list)._list_audit_problems()
+    assert (problem.node_ids, problem.models) == (sorted(lost_ids), ["0"])
+    simulation.replicas[lost_ids[0]].is_running.set()
+    await delayed_checks
+
+
+@run_in_virtual_time
 async def test_urgent_checks_precede_a_backlog(model, monkeypatch):
     simulation = Simulation(model, monkeypatch, seed=0)
     backlog = asyncio.create_task(simulation.run_burst(600, duration_s=1))
@@ -90,4 +110,4 @@ async def test_idle_replicas_take_turns_at_probes_and_a_paused_one_is_found(mode
     assert {each.probe_count for each in simulation.replicas.values()} == {expected_count}
     simulation.replicas["7"].is_running.clear()
     await asyncio.sleep(22)
-    assert all(each.prober.unresponsive_ids == {"7"} for each in simulation._gateways)
+    assert all(each.prober.unresponsive_ids == {"7"} for each in simulation.gateways)

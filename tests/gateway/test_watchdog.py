@@ -16,6 +16,7 @@ from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6
 TIMEOUT_S = 10.0
+LOOPBACK = {"round_trip_s": 1e-4}
 TOKEN_COUNT = 100
 PROMPT_TOKEN_COUNT = 8000
 
@@ -297,7 +298,7 @@ async def run_stream(
     [
         pytest.param([0, 0, 0.1, 0], 0.5, {}, [2], range(8), id="busy machine"),
         pytest.param([0.2, 0, 0, 0], 0.5, {}, [0], range(8), id="busy first member"),
-        pytest.param([0, 0, 0.2, 0], 0.4, {"round_trip_s": 1e-4}, [2], range(12), id="loopback"),
+        pytest.param([0, 0, 0.2, 0], 0.4, LOOPBACK, [2], range(12), id="loopback"),
         pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 40}, [2], range(60, 70), id="slack is used first"),
         pytest.param([0, 0, 0.1, 0], 0.5, {"first_slow_index": 60}, [2], [TOKEN_COUNT], id="slack suffices"),
         pytest.param([0, 0, 0.1, 0], 0.28, {}, [2], [TOKEN_COUNT], id="slow but on time"),
@@ -306,8 +307,12 @@ async def run_stream(
         pytest.param([0, 0, 0, 0], 0.5, {}, [], [TOKEN_COUNT], id="delayed steps implicate no neighbour"),
         pytest.param([0.1] * 4, 0.5, {}, [], [TOKEN_COUNT], id="general overload"),
         pytest.param([0.03] * 4, 0.5, {"standby_count": 1}, [], [TOKEN_COUNT], id="surge beside idle standbys"),
-        pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {"round_trip_s": 1e-4}, [], [TOKEN_COUNT], id="shared busy cores"),
+        pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, LOOPBACK, [], [TOKEN_COUNT], id="shared busy cores"),
         pytest.param([0.02, 0.03, 0.12, 0.02], 0.5, {}, [2], range(8), id="separate busy machines"),
+        pytest.param([0.02, 0.03, 0.045, 0.02], 0.5, {}, [], [TOKEN_COUNT], id="just within the remote limit"),
+        pytest.param([0.02, 0.03, 0.055, 0.02], 0.5, {}, [2], range(8), id="just over the remote limit"),
+        pytest.param([0.02, 0.03, 0.16, 0.02], 0.5, LOOPBACK, [], [TOKEN_COUNT], id="just within the local limit"),
+        pytest.param([0.02, 0.03, 0.18, 0.02], 0.5, LOOPBACK, [2], range(12), id="just over the local limit"),
         pytest.param([0, 0.1, 0.1, 0], 0.5, {}, [1, 2], range(8), id="half of the machines are busy"),
     ],
 )
