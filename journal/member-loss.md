@@ -59,6 +59,32 @@ A variant of the simulation charged the gateway 1 ms per try and 4 ms per admiss
 
 With 4 s, a stream would have only ten tries before it fails after 30 s, which the simulation omits.
 
+## The timing of recomputations is not the limit
+
+At full size and 2,000 requests/s, at `ffb17c7d`, the loss of a tenth of the members made 48,000 streams fail over, and about 33,000 requests miss, half of them refused. Per second:
+
+| | Before | First 10 s | Next 10 s |
+|---|---|---|---|
+| Members' prompt rows; decode rows, in millions | 13.0; 2.5 | 28.7; 1.4 | 24.4; 1.7 |
+| Cores of members; gateways; replicas | 478; 94; 23 | 525; 109; 40 | 518; 107; 44 |
+| Streams opened at other gateways | 2,004 | 5,709 | 5,615 |
+
+The recomputations equal about 30 s of the co-op's prompts. The opened streams exceed the refusals and the first tokens, and the logs' writes gained about 600 keys/s afterwards, so probably a third or more of the streams
+found no route at their scheduler, and continued at another. No counter of the run showed that directly.
+
+`python -m benchmarks.slow_machines kill --stolen-share 0.05 --kernel-s 0.22 --max-prompt-stretch 1.5` compared the share of its lead for which a stream may wait. With standbys, it had 4 chains at 4 requests/s on 6.2 cores. Without, it had 6 chains on 7.5.
+
+| On time, % | Seeds | 0.75 (kept) | 0.9 | 1 |
+|---|---|---|---|---|
+| One standby per block | 0 to 5 | 93.7 | | 97.6 |
+| | 20 to 31 | 92.6 | 93.9 | 94.8 |
+| | 40 to 51 | 96.2 | 96.3 | |
+| No standby, 3.2 requests/s per chain | 20 to 25 | 70.0 | | 68.6 |
+| No standby, 2.5 | 40 to 45 | 77.4 | 77.5 | |
+
+A longer wait helps a little where a standby takes over. Only the case without one resembles the real run, with as many late streams as refusals, and there no share matters, not even 0.4: the broken chains' capacity is missing.
+Starting recomputations under more pressure was no better either, with 93.2% for a limit of 0.9 and 90.8% for 1.2, against 93.7%. What remains is to repair more chains at once, and to recompute only the lost block of a small model.
+
 ## A slow gateway's handover
 
 The guess was that requests wait for moved members although another scheduler has the model. An idle gateway did that, and now refuses after 0.25 s. But it was not the cause in
