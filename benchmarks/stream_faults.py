@@ -93,6 +93,19 @@ async def lose_schedulers(cluster: LocalCluster, signal_number: int, max_count: 
     await lose_nodes(cluster, nodes[:max_count], signal_number, FAULT_DURATION_S)
 
 
+async def starve_scheduler(cluster: LocalCluster) -> None:
+    """The gateway with the most members runs for 20 ms in every 0.8 s, which is too often to count as silent."""
+    ownership = cluster.registry.ownership
+    process = psutil.Process(
+        max(cluster.list_nodes(Role.GATEWAY), key=lambda node: len(ownership.list_owned_ids(node.id))).pid
+    )
+    for _ in range(round(FAULT_DURATION_S / 0.8)):
+        process.suspend()
+        await asyncio.sleep(0.78)
+        process.resume()
+        await asyncio.sleep(0.02)
+
+
 async def lose_block(cluster: LocalCluster, signal_number: int) -> None:
     """Each model with several schedulers loses the holders of block 2 at one of them."""
     registry, nodes = cluster.registry, []
@@ -143,6 +156,7 @@ FAULTS = {
     "kill-gateway": functools.partial(lose_schedulers, signal_number=signal.SIGKILL, max_count=1),
     "pause-gateway": functools.partial(lose_schedulers, signal_number=signal.SIGSTOP, max_count=1),
     "pause-schedulers": functools.partial(lose_schedulers, signal_number=signal.SIGSTOP, max_count=1000),
+    "starve-gateway": starve_scheduler,
     "kill-block": functools.partial(lose_block, signal_number=signal.SIGKILL),
     "pause-block": functools.partial(lose_block, signal_number=signal.SIGSTOP),
     "store-30": functools.partial(lose_role, role=Role.STORE, count=2, duration_s=30),

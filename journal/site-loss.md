@@ -60,6 +60,14 @@ On the 1,512 members, `c1df6842` had the detection, the sites and the closes of 
 the target was missed. The surviving gateways went from 0.38 to about 0.9 cores each, closes ended 8 to 25 s after the loss, and 2,112 requests were refused while the moved members waited for checks. The two causes of
 `hold_not_found` above were fixed afterwards.
 
+## A slow machine
+
+At full size (`ffb17c7d`), one machine with 7 gateways kept a third of its time for 60 s, and about 10,000 requests missed. Its partitions moved within 10 s. But its gateways kept about 4,500 running streams on 0.2 cores each,
+where they had used 0.65, and answered just often enough not to count as silent. Front ends also refused about 5,000 requests for their own CPU, which clients took as final.
+
+So each late reply of a scheduler without the stream's partition now moves one stream, which ends when the scheduler keeps up. A saturated front end sends a resuming client to another. **Neither change was measured.**
+Placement also took the partitions of four busy gateways on other machines, which lagged at under 0.6 cores; that is unchanged.
+
 ## What remains
 
 - The loss of both halves ends a stream. That takes two sites, or a second failure within 10 s of a continuation that only its front end's site could take.

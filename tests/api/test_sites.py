@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from unittest import mock
 
 import pytest
@@ -109,6 +110,35 @@ async def test_young_stream_leaves_a_silent_site_in_one_try(monkeypatch, start_s
             assert await tokens == [500, 500]
     assert frontend.api._links.remote_stream_count == 1 and len(frontend.engine.requests) == (not reuses_prefixes)
     tokens.cancel()
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+async def test_stream_leaves_a_slow_scheduler_only_once_its_partition_has(
+    monkeypatch, registry, start_sites, has_moved
+):
+    frontend, slow = await start_sites("AB")
+    slow.engine.scripts, frontend.engine.scripts = [[501, BLOCK]], [[BLOCK]]
+    monkeypatch.setattr("shardex.gateway.frontend.token_stream.TokenStream.is_receiving", True)
+    tokens = asyncio.create_task(read_tokens([frontend]))
+    link = frontend.api._links.get_link(slow.node.node_id)
+    await wait_until(lambda: any(each.sink.sent_count for each in link.streams.values()))
+    if has_moved:
+        await registry.partitions.write({}, [slow.node.node_id])
+        await registry.refresh()
+    await asyncio.sleep(0.6)
+    assert link.streams
+    monkeypatch.setattr("shardex.gateway.frontend.scheduler_links.LATE_REPLY_S", 0)
+    await (wait_until(lambda: frontend.engine.requests) if has_moved else asyncio.sleep(1.1))
+    assert [each.continuation.token_ids for each in frontend.engine.requests] == [[501]] * has_moved
+    tokens.cancel()
+
+
+async def test_saturated_front_end_sends_a_resuming_client_to_another(start_sites):
+    saturated, other, _ = await start_sites("aaB")
+    saturated.api._load_limit.record_lag = lambda *_: None
+    saturated.api._load_limit._saturated_at_s = math.inf
+    saturated.api._load_limit._limit.has_room = lambda *_: False
+    assert await read_tokens([saturated, other]) == [500, 500] and saturated.api._load_limit.refusal_count == 1
 
 
 async def test_no_try_begins_after_the_timeout(monkeypatch, start_sites):

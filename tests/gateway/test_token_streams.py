@@ -194,6 +194,8 @@ class Simulation:
                 self.link.handle_connect(near)
             if self.link.check_liveness() >= SUSPECT_HEARTBEAT_COUNT:
                 self.link.interrupt_young_streams(lambda _: self.generator.random() < 0.3)
+            if self.link.has_late_reply:
+                self.link.interrupt_youngest_stream(lambda *_: True)
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
 
     async def _inject_faults(self):

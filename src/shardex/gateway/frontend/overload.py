@@ -10,7 +10,7 @@ import math
 from collections.abc import Iterator
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.load_limit import LoadLimit
 
 MAX_COMPUTE_LAG_S = 0.025  # A short request passes through the loop dozens of times, and was late at 0.04.
@@ -32,12 +32,12 @@ class FrontendLimit:
         self._limit.update_limit(pressure, elapsed_s, now_s < self._refused_at_s + OVERLOAD_MEMORY_S)
 
     @contextlib.contextmanager
-    def hold_request(self, account_id: str, is_exempt: bool) -> Iterator[None]:
-        """Raise OverloadedError at the limit. The busiest account reaches it first."""
+    def hold_request(self, account_id: str, is_exempt: bool, may_redirect: bool = False) -> Iterator[None]:
+        """Refuse at the limit, which the busiest account reaches first. After a 503, a client tries another gateway."""
         has_room, now_s = self._limit.has_room(_ALL_MODELS, account_id) or is_exempt, get_monotonic_s()
         if not has_room and now_s < self._saturated_at_s + OVERLOAD_MEMORY_S:
             self.refusal_count, self._refused_at_s = self.refusal_count + 1, now_s
-            raise OverloadedError("the gateway's CPU is saturated")
+            raise (UnavailableError if may_redirect else OverloadedError)("the gateway's CPU is saturated")
         self._limit.change_load(_ALL_MODELS, account_id, 0.0, REQUEST_LOAD)
         try:
             yield

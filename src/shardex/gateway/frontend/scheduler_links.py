@@ -5,6 +5,8 @@
   after a pause reach no client.
 - A young stream has no slack for that wait, and loses little work if the scheduler was only paused. So it leaves a
   suspect scheduler sooner, if another one has its model.
+- A slow scheduler loses its partitions, and keeps streams that it may lack the CPU time for. So each of its late
+  replies moves one of them, until it keeps up.
 - Schedulers of one site fail together. So once one misses a heartbeat, each of the others must answer one.
 - Tokens are written only under a lease that each reply renews, because a scheduler that no longer hears this front end
   stops charging for them.
@@ -53,6 +55,8 @@ from shardex.trust.state import TrustState
 MAX_SILENT_HEARTBEAT_COUNT = 7  # Counted and not timed, so that a pause of this process ends nothing.
 SUSPECT_HEARTBEAT_COUNT = 2  # From then on, the scheduler gets no new stream.
 MAX_AGE_PER_SILENT_HEARTBEAT_S = 2.0  # Of a stream that leaves. An older one has the slack for another heartbeat.
+LATE_REPLY_S = 2 * MAX_REPLY_DELAY_S
+MAX_OWN_LAG_S = 0.1  # Beyond it, this front end may be the cause of a late reply.
 IDLE_HEARTBEAT_FACTOR = 10  # An idle link skips all but one of this many heartbeats.
 MIN_ACKNOWLEDGEMENT_DELAY_S = 0.02
 TICKS_PER_ACKNOWLEDGEMENT = 2
@@ -72,6 +76,7 @@ class SchedulerLink:
         self.is_doubtful = False  # It has sent nothing since a scheduler of its site missed a heartbeat.
         # With the sequence number of the last heartbeat before each.
         self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
+        self.has_late_reply = False  # The latest one took over LATE_REPLY_S, and has moved no stream yet.
         self._trust = trust
         self._scheduler = scheduler
         self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
@@ -250,6 +255,14 @@ class SchedulerLink:
             if stream.is_repeatable and has_other_scheduler(stream.manifest):
                 stream.interrupt(StreamInterruptedError(UnavailableError("the model's gateway is silent")))
 
+    def interrupt_youngest_stream(self, has_moved: Callable[[str, VerifiedManifest], bool]) -> None:
+        """`has_moved` gets the scheduler's ID. The youngest stream has the least slack."""
+        self.has_late_reply = False
+        for stream in reversed(self.streams.values()):
+            if stream.is_repeatable and stream.is_receiving and has_moved(self.gateway_id, stream.manifest):
+                stream.interrupt(StreamInterruptedError(UnavailableError("the model has left a slow gateway")))
+                return
+
     def send_heartbeat(self) -> None:
         if self._channel and self._heartbeat_time_s is None:
             self._sequence += 1
@@ -273,6 +286,7 @@ class SchedulerLink:
         if reply.sequence != self._sequence or self._heartbeat_time_s is None:
             return
         self._renew_lease(self._heartbeat_time_s)
+        self.has_late_reply = get_monotonic_s() > self._heartbeat_time_s + LATE_REPLY_S
         self._heartbeat_time_s, self._is_accepting = None, reply.is_accepting
         self._load_shares = reply.step_shares, reply.refusal_shares
         while self.unconfirmed_closes and self.unconfirmed_closes[0][0] < reply.sequence:
@@ -373,6 +387,9 @@ class SchedulerLinks:
         is_served = any(count and self.get_link(each).is_reachable() for each, count in counts.items())
         return is_served and not self._scheduler.may_reuse_prefixes(manifest)
 
+    def _has_model_moved(self, scheduler_id: str, manifest: VerifiedManifest) -> bool:
+        return scheduler_id not in self._coverage.count_chains(manifest) and self._has_other_scheduler(manifest)
+
     def _probe_site(self, site: str) -> None:
         for gateway_id, link in self._links.items():
             if self.get_site(gateway_id) == site:
@@ -380,7 +397,7 @@ class SchedulerLinks:
                 link.send_heartbeat()
 
     async def _check_links(self, phase_s: float) -> NoReturn:
-        meter, may_write = LoadMeter(), True
+        meter, may_write, lag_s = LoadMeter(), True, 0.0
         while True:
             if not phase_s:
                 self._tick_s = compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
@@ -391,4 +408,9 @@ class SchedulerLinks:
                     link.interrupt_young_streams(self._has_other_scheduler)
                 elif silent_count and not link.is_doubtful:
                     self._probe_site(self.get_site(link.gateway_id))
-            await asyncio.sleep(get_heartbeat_delay_s(phase_s))
+                link.has_late_reply &= lag_s < MAX_OWN_LAG_S
+                if link.has_late_reply:
+                    link.interrupt_youngest_stream(self._has_model_moved)
+            due_at_s = get_monotonic_s() + (delay_s := get_heartbeat_delay_s(phase_s))
+            await asyncio.sleep(delay_s)
+            lag_s = get_monotonic_s() - due_at_s

@@ -28,7 +28,7 @@ from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListe
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.draining import RequestDrain
 from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
-from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER
+from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER, REDIRECT_HEADER
 from shardex.gateway.frontend.holds import HoldFinder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
@@ -243,7 +243,7 @@ class Api:
         async def handle_request(request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
             """A held stream is running already, and the requests that queued during a pause are no lasting load."""
             is_exempt = LAST_EVENT_ID_HEADER in request.headers or self._scheduler.get_recovery_s() > 0
-            with self._load_limit.hold_request(caller.account_id, is_exempt):
+            with self._load_limit.hold_request(caller.account_id, is_exempt, REDIRECT_HEADER in request.headers):
                 return await handler(request, caller)
 
         return handle_request

@@ -77,6 +77,11 @@ class TokenStream:
         self._is_validated = self._is_complete = self._is_aborted = self._is_interrupted = False
         self._is_attached = self._is_fenced = False
 
+    @property
+    def is_receiving(self) -> bool:
+        """Whether it streams tokens to its client, and expects more."""
+        return bool(self._attempts) and self._machine.accepts_event(Event.OUTPUT)
+
     async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
         """Return once the record is durable. The caller must then resolve `is_sent` of a buffered sink."""
         sink = self.sink
