@@ -65,7 +65,8 @@ the target was missed. The surviving gateways went from 0.38 to about 0.9 cores 
 At full size (`ffb17c7d`), one machine with 7 gateways kept a third of its time for 60 s, and about 10,000 requests missed. Its partitions moved within 10 s. But its gateways kept about 4,500 running streams on 0.2 cores each,
 where they had used 0.65, and answered just often enough not to count as silent. Front ends also refused about 5,000 requests for their own CPU, which clients took as final.
 
-So each late reply of a scheduler without the stream's partition now moves one stream, which ends when the scheduler keeps up. A saturated front end sends a resuming client to another. **Neither change was measured.**
+So each late reply of a scheduler without the stream's partition now moves one stream, which ends when the scheduler keeps up. A saturated front end sends a resuming client to another. Neither change has run at that size.
+In one pair of runs of `stream_faults.py starve-gateway --workload full --rate 3 --members 45 --gateways 6`, 15 of 90 requests were late before, and 5 after. None failed, and every token was paid once.
 Placement also took the partitions of four busy gateways on other machines, which lagged at under 0.6 cores; that is unchanged.
 
 ## What remains
