@@ -75,3 +75,5 @@ Placement also took the partitions of four busy gateways on other machines, whic
 - So does a client's move while its stream has no hold: its scheduler is lost or has no lease, and the continuation has not started.
 - A client with a single URL, as behind a load balancer, is not redirected.
 - A new request that waited at a front end through a partition may start afterwards. It is charged until the client's reset arrives.
+- A client can be moved away from a site that is cut off from the others, which then cannot reach its hold. That ended 2 streams in a later run of `sites`, in which all credit was exact.
+- One of the 1.29 million requests at full size was charged for one position twice, after its client had moved. Its old front end probably wrote a token of a continuation to the abandoned connection. That run preceded the test for a TCP acknowledgement, and the case was not reproduced.
