@@ -422,6 +422,7 @@ class World:
 
         self.admission.admit_request(request, model, 0, lambda job: self.chains.plan_route(job, None))
         job, members, failure_count = self.admission.get_reservation(request), (), 0
+        job.is_movable = True
         try:
             while len(token_ids) < request.max_tokens:
                 if token_ids and members:
@@ -449,6 +450,7 @@ class World:
 
         async def maintain_chains():
             self.router.maintain_chains(block_counts, self.admission.planner.compute_mean_ages_s(self.loop.time()))
+            self.chains.move_remnant_stream()
 
         tasks = [self.admission.run(), self.chains.watchdog.run(), self.share_cores()]
         tasks.append(run_periodically(maintain_chains, MAINTENANCE_INTERVAL_S))

@@ -303,6 +303,17 @@ def test_standbys_take_jobs_only_while_they_have_room_and_until_the_surge_has_pa
     for clock.now_s in range(1000, 1010):  # A delayed chain, and one long prompt per second.
         assert not is_shared(0.95, 0.1)
     assert [is_shared(0.95, 0.1) for _ in range(6)][-1]
-    assert [is_shared(0.6, 0.5), is_shared(0.5, 0.6), is_shared(1.2, 1.1)] == [True, False, False]
+    assert [is_shared(0.6, 0.5), is_shared(0.5, 0.6), is_shared(1.2, 0.9)] == [True, False, False]
     clock.now_s += 2
     assert not is_shared(0.95, 0.1)
+
+
+def test_jobs_stay_with_one_of_two_standbys_for_as_long_as_their_holder_is_absent(model, monkeypatch):
+    clock = types.SimpleNamespace(now_s=1000.0)
+    monkeypatch.setattr("shardex.gateway.scheduler.routing.router.get_monotonic_s", lambda: clock.now_s)
+    router, directory = create_router(1)
+    add_standbys(directory, [1, 1])
+    directory.members["1-0"].is_unresponsive = True
+    (detour,) = count_routes(router, model.layout, 5)
+    clock.now_s += MIN_STANDBY_DURATION_S
+    assert list(count_routes(router, model.layout, 5)) == [detour]

@@ -215,7 +215,7 @@ class Planner:
         """A job that is still on its admission's route stays there."""
         if (route := self._get_route(job, members, now_s)) is not job.route:
             route.add_job(job)
-        job.started_at_s = now_s
+        job.started_at_s = route.joined_at_s = now_s
         for member in members:
             member.load.manifest_ids.add(job.manifest_id)
         return route

@@ -64,6 +64,7 @@ class Reservation:
     step_s: float  # What it adds to each decode pass.
     waited_s: float = 0.0  # Before its admission, as far as an overload is the cause.
     is_contended: bool = False  # Its scheduler was busy at its admission, so other routes may use the same cores.
+    is_movable: bool = False  # Another scheduler could continue it, and no member keeps its cache for a later turn.
     token_count: int = 0
     held_token_count: int = -_HOLD_TOKEN_COUNT  # Its `token_count` when its frame last waited for another.
     route: "RouteLoad | None" = None
@@ -127,6 +128,7 @@ class RouteLoad:
         self.pressure = 0.0  # The delay of recent steps or prompts, divided by its target.
         self.is_slow = False  # Its steps exceed their target.
         self.used_at_s = now_s
+        self.joined_at_s = -math.inf  # When its latest attempt started.
         self.step_delay_s = 0.0  # What the cost model does not explain.
         self.lasting_delay_s = 0.0  # Its longer average. Without streams, it is that of the other routes.
         self._prompt_fit, self._shared_fit = LatencyFit(), shared_fit

@@ -38,6 +38,7 @@ _RELAYED_EDGE_COST = 4  # A direct edge between regions costs 1, so no exchange 
 # standbys: their machines are as busy, and their frames would add to that.
 SURGE_PROMPT_LOAD = 0.2
 SURGE_MEMORY_S = 1.0  # The time constant of that share, and how long a surge outlasts it.
+MAX_STANDBY_UTILIZATION = 0.8  # The rest is for their own models.
 _MAX_COUNTED_PROMPT_S = 0.05  # A few long prompts are no surge.
 
 _MemberFilter = Callable[[MemberState], bool]
@@ -216,7 +217,7 @@ class Router:
         if not job.prompt_s or self._now_s >= model.surge_until_s:
             return chain
         members = [each for each in model.standby_chain if each]
-        max_utilization = min(1.0, job.rate_route(chain).utilization)
+        max_utilization = min(MAX_STANDBY_UTILIZATION, job.rate_route(chain).utilization)
         is_better = self._can_take_job(job, members) and job.rate_route(members).utilization < max_utilization
         return members if is_better else chain
 
@@ -260,8 +261,16 @@ class Router:
             elif holders:
                 members.append(holders[0])
             else:
-                members.append(min(self._list_fallbacks(key, is_eligible), key=lambda each: each.load.memory_bytes))
+                members.append(self._select_fallback(key, size, is_eligible))
         return members
+
+    def _select_fallback(self, key: BlockKey, size: JobSize, is_eligible: _MemberFilter) -> MemberState:
+        """Prefer the standby that already replaces the holder. Any other would add a route."""
+        detour = self._models[key[0]].detour
+        return min(
+            self._list_fallbacks(key, is_eligible),
+            key=lambda each: (not (each in detour and self._has_room(each, size)), each.load.memory_bytes),
+        )
 
     def _update_chains(self, manifest_id: str, block_count: int) -> _ModelChains:
         """Return the model's chains, rearranged if a holder has come, gone, failed or recovered."""

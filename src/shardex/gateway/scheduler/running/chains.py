@@ -29,6 +29,7 @@ from shardex.gateway.scheduler.routing.router import Route, RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.first_token import FirstTokenTotals
 from shardex.gateway.scheduler.running.growth import Growth
+from shardex.gateway.scheduler.running.remnants import select_moved_stream
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.scheduler.running.selection_batches import SelectionBatches
@@ -231,6 +232,17 @@ class Chains:
         manifests = filter(None, map(self._node.registry.get_manifest, manifest_ids))
         block_counts = {each.manifest_id: len(each.content.blocks) for each in manifests}
         self._router.maintain_chains(block_counts, self.admission.planner.compute_mean_ages_s(get_monotonic_s()))
+        self.move_remnant_stream()
+
+    def move_remnant_stream(self) -> None:
+        def has_left(job: Reservation) -> bool:
+            manifest = self._node.registry.get_manifest(job.manifest_id)
+            is_servable = self._router.is_servable(job.manifest_id, job.costs.block_count)
+            return manifest is not None and not is_servable and self._directory.has_other_scheduler(manifest)
+
+        if job := select_moved_stream(self.admission.planner, has_left, get_monotonic_s()):
+            attempt = next(attempt for attempt, each in self._jobs.items() if each is job)
+            self.watchdog.fail_attempt(attempt, FailoverCause.REMNANT, "its route has too few streams left")
 
     def _can_await_checks(self, model: Model, can_leave: bool) -> bool:
         """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas.

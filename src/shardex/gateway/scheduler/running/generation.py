@@ -31,6 +31,7 @@ from shardex.gateway.scheduler.running.first_token import FirstTokenTimer, Phase
 from shardex.gateway.scheduler.running.policy import (
     FAILOVER_RECORD_DELAY_S,
     INTERIM_RECORD_INTERVAL_S,
+    MAX_ATTEMPT_COUNT,
     RequestPolicy,
     RequestState,
 )
@@ -349,6 +350,8 @@ class Generation:
         if attempt.is_first_token:
             self._record_first_token_time()
             self._sink.start_attempt(attempt.ticket)
+            is_bound = self._sink.is_buffered or self.request.selector or attempt.ticket.is_retained
+            self._job.is_movable = not is_bound and len(self._routes) < MAX_ATTEMPT_COUNT // 4  # Faults need the rest.
         self._sink.spare_s = self._job.compute_delivery_deadline_s(self.request.arrived_at_s) - get_monotonic_s()
         return self._sink.add_token(token_id, attempt.edge_digests)
 

@@ -81,6 +81,7 @@ class FailoverCause(enum.Enum):
     LOST = "lost"  # A member disconnected, or was suspended or convicted.
     REPORTED = "reported"  # A member failed its job, as after a neighbour's loss.
     FULL = "full"
+    REMNANT = "remnant"  # No fault: its route's last streams join one that is in use.
     SILENT = "silent"
     SLOW = "slow"
     STALLED = "stalled"
