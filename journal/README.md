@@ -11,6 +11,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [A prototype of the data plane](data-path-prototype.md)
 - [Partitions with one scheduler](partitions.md)
 - [Why a change of the most popular model made streams late](leader-change.md)
+- [Frames that bunch, and the time per token](frame-spacing.md)
+- [Routes that outlive their chains](remnant-routes.md)
 - [Headroom for a model that surges, and a gateway with part of a core](surge-headroom.md)
 - [Why repaired chains refused requests](member-loss.md)
 - [Restarts, slow answers and sites](restarts-and-sites.md)

@@ -76,6 +76,27 @@ The rule now follows the arrivals: new prompts must need a quarter of each chain
 
 The long chains' own delay is the subject of [frames that bunch](frame-spacing.md).
 
+## At full size again
+
+With the tick, the standby chain and evenly spaced frames (`ffb17c7d`), the first two changes of leader cost 50 and 177 misses of about 20,000 requests each. Later ones cost 240 to 2,700, for two reasons.
+
+- **Every gateway paused once a minute,** for its garbage collection. Requests of all models missed at 66, 126, 186, 246, 307, 367, 428 and 549 s, which is a few seconds after every second change of leader.
+  With about 300 streams, a collection took 0.12 s here; the period of 60.6 s suggests five times that. One that took over 0.15 s is now repeated only once the process has doubled.
+- **A new leader's chains fall** from 25 to about 15 in the first minutes, as placement follows the demand. Late requests then outnumbered refused ones, mostly on models with 7 or 8 blocks.
+
+A variant of the simulation had 8 blocks, 33 requests/s, 3 ms more of every wait for a core, and prompts stretched up to four times. It made no request late, so it shows only what each rule refuses.
+
+| Rule | Refused | In the overload: late, % of offered |
+|---|---|---|
+| No standby chain | 12.9% | 0 |
+| As at full size | 8.1% | 0.09 |
+| Standbys up to admission's limit, at any pressure under 1, from a load of 0.17 | 5.5% | 4.7, from 0.2 |
+| Standbys up to that limit, from a load of 0.2 | Not run | 1.7 |
+| **Standbys up to 80% of it, from a load of 0.2** | Not run | 0.35 |
+
+Two further changes have no measured gain. A surge's first report of demand has its latest second, and no longer the mean of two. And behind a backlog, the first token and the steps share a margin, because a
+flooded chain of 8 blocks took 0.37 s per step of an allowed 0.38. With a limit of 1.6 instead of the present 1.7, that margin raised the simulated refusals from about 6% to 8%.
+
 ## Wrong guesses
 
 - **The send window of 48 KiB throttles the holders.** A frame's time on their links rose only from 21 to 28 ms. It does matter on new links.

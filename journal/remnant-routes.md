@@ -1,0 +1,24 @@
+# Routes that outlive their chains
+
+## Problem
+
+At full size and a constant 2,000 requests/s, members ran 65,000 frames/s at first, and 138,000 after 330 s. The decode rows were constant. Gateways went from 79 to 95 cores, and a frame's wait for a core from 2.5 to 3.2 ms.
+
+A dump of every route on an eighth showed why. Frames did merge, but 148 routes became 490, for about 175 partitions. Three quarters of the frames were on routes with a member that no longer held that block in a chain, most with 1 to 7 streams.
+Placement's moves, churn and verdicts of slowness each leave such a route, and the longest of its hundred streams runs for about three minutes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A detour keeps its standby | Chosen. After 20 s it had been composed again from the least loaded standby, which was never the one in use. |
+| The last streams are computed again on a route in use | Chosen. A stream costs about 0.15 s of CPU time to move, and 350 steps on 6 blocks cost about 1 s, so the last five or so leave. |
+| Fewer moves of chains | Not kept. In `benchmarks.placement`, 22 to 41% fewer moves raised the p90 of streams per chain from 154 to between 176 and 205. |
+| Pace thin routes at their deadlines | Not built. A stream needs one frame per token at any pace. |
+
+A move is a failover, so its recomputation is unpaid and its two attempts are drawn for checks. It could fail a stream whose model is full at all other schedulers for 30 s.
+That is why only a scheduler that is not overloaded moves a stream, and only one that is 10 s ahead.
+
+## Results
+
+On 150 members and 12 gateways with lowered thresholds, 66 streams moved within their schedulers. No request failed, and all 389 checked answers were right.
