@@ -21,4 +21,18 @@ That is why only a scheduler that is not overloaded moves a stream, and only one
 
 ## Results
 
+The eighth ran 215 requests/s for 150 s, with 40 ms round trips and churn, once for each column. Other changes lie between them, and other tenants took 10% of the members' machines in the first and 6% in the second.
+So the counts of routes and frames are better evidence than the times.
+
+| | Before | After |
+|---|---|---|
+| Routes after 140 s | 497 | 268 |
+| Members' frames/s then; at the start | 13,600; 7,800 | 9,000; 8,200 |
+| Streams moved, per s | 0 | 7.4 |
+| On time; failed | 98.33%; 0 | 99.59%; 0 |
+| Time per token, p50 | 0.246 s | 0.223 s |
+| CPU ms per request: members / gateways | 274 / 52 | 278 / 41 |
+
+The members' CPU time did not fall, so the gain is the gateways' and the streams'.
+
 On 150 members and 12 gateways with lowered thresholds, 66 streams moved within their schedulers. No request failed, and all 389 checked answers were right.
