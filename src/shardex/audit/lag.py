@@ -161,6 +161,7 @@ class LagWindow:
         """Count another gateway's new or renewed claim; None ends it.
 
         A new one fills the window until its first renewal, because its age is unknown, unless it `is_recent`.
+        Then RENEWAL_JOB_COUNT jobs are taken to have ended during its delivery.
         """
         previous = self._foreign_claims.pop(gateway_id, None)
         running_count = self.running_count + max(each.running_count if each else 0 for each in (previous, claim))
@@ -168,5 +169,8 @@ class LagWindow:
         if previous:  # Its jobs that have ended since count against this gateway's checks.
             self._ended_count += max(0, previous.running_count - (claim.running_count if claim else 0))
         if claim:
-            covered = previous.received if previous else received if is_recent else None
+            sent = _CheckOffset(
+                received.ended_count - RENEWAL_JOB_COUNT, received.ended_credit, running_count + RENEWAL_JOB_COUNT
+            )
+            covered = previous.received if previous else sent if is_recent else None
             self._foreign_claims[gateway_id] = _ForeignClaim(*claim, received, None if claim.is_exclusive else covered)

@@ -211,8 +211,8 @@ class Claims:
         member = self._owned_members.get(member_id)
         if member and writer_id == self._writer.writer_id:
             self._apply_own_claims([member])
-        elif member:
-            self._apply_other_claim(member, writer_id, claim, is_recent=True)
+        elif member:  # After a restart, the mirror first loads claims of any age.
+            self._apply_other_claim(member, writer_id, claim, is_recent=self.has_claim(member_id))
         elif writer_id != self._writer.writer_id and claim == _OWNER_CLAIM and not self.has_claim(member_id):
             self._requested_ids.add(member_id)  # That writer has joined, or asks for a renewal.
 
