@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The main job at full size, at 066d9f5](full-size.md)
 - [Partitions on separate machines](partitions-at-scale.md)
 - [The tail on separate machines](tail-at-scale.md)
+- [Faults on separate machines](faults-at-scale.md)
 - [A prototype of the data plane](data-path-prototype.md)
 - [Partitions with one scheduler](partitions.md)
 - [Why a change of the most popular model made streams late](leader-change.md)
