@@ -71,7 +71,7 @@ class Schedule:
         load.cancel()
 
 
-@pytest.mark.parametrize("seed", [16, 32, 54, 59, 111, 133, 181, 304, 325, 342])  # Each has exposed a defect.
+@pytest.mark.parametrize("seed", [16, 17, 32, 59, 111, 133, 181, 304, 325, 342])  # Each has exposed a defect.
 def test_no_schedule_exceeds_the_window(model, tmp_path, monkeypatch, caplog, seed):
     monkeypatch.setattr(lag, "MAX_LAG_JOB_COUNT", MAX_JOB_COUNT)
 
