@@ -327,20 +327,33 @@ A client that disconnects within a woken gateway's backlog pays for all that was
 | `lost-gateway` | It reads the fetches before any further restart, and requires every seed. Only SIGKILL reveals a paused gateway's. |
 | The simulation's `late_job_count` | It starts at the first drawn skip again. |
 | Its edges during a change of scheduler | A new test requires that none of three withholding strategies gets a check excused. With a move every 3 s and a crash every 20 s, a span's check stayed open for 1,400 s in 3 of 8 seeds; its members got no job meanwhile. |
-| Its workload per seed | Not restored: a request no longer has a random gateway. 480 runs with new seeds had no violation. |
+| Its workload per seed | A request no longer has a random gateway, by design. The stalled check at four gateways is tested again with its old seeds and rate, and with a move every 3 s. It fails without claims. |
 | Loans | An acknowledged record may have one only if its gateway was fenced meanwhile. The overdraft itself is `transfer-after-fence`. |
 | Screen fees under faults | Three quarters must be exact, besides the driver's own ranges; 5,515 of 5,677 were. |
 | Unexplained credit | It is limited to the requests that the unexplained jobs can fill. |
 | The watchdog's margin | It is a literal again, and an attempt without slack must fail over within 0.55 s in every mode. |
-| Colluders, and the 400-job bound after a dispute | Unchanged: a dispute readmits its members by design. CI has the conviction of those that continue. |
+| Colluders, and the 400-job bound after a dispute | A dispute readmits its members by design. CI requires that a pair which continues is convicted within 400 jobs of its first drawn skip, those after the dispute included. The most in 60 runs was 199. |
 | Test workers below eight cores | Not restored. |
 
-Among the tests that changed since 88ebf64b, these are less strict:
+A second reader then went through every change to an existing test from 107da071 to 41b63cfe, and the earlier list. These had become less strict:
 
-- The load generator retries a 503 at up to three gateways, and avoids those that are not ready, also without `--resume`. Such a request can now be on time; `retried_count` counts the retries.
-- The streams of `takeovers` end before the first interim record, which now takes 25 s. `compound-faults` has longer ones.
-- `test_placement.py` accepts a partition with one chain.
-- In `test_watchdog.py`, "uneven waits for busy cores" now spares the member only on loopback.
-- `test_full_members.py` refuses a prompt of 2,000 tokens, and no longer the first length beyond the limit.
+| Check | Now |
+|---|---|
+| `test_placement.py` accepted a partition with one chain, and one test went from 8 to 7 gateways. | Both have their old limits for a model that is not spread. A spread one may have single chains only as far as it needs them to reach a quarter of the gateways. |
+| The watchdog spares "uneven waits" only on loopback. | That is by design: separate machines' delays add up along a chain. Four cases now hold both limits from either side, within 10 and 20 ms. |
+| `test_full_members.py` refused only a far longer prompt. | `max_tokens` is now an upper limit, except with full verification. Such a request must be refused at the first length beyond the limit. |
+| The window's simulation went from 6 to 12 seeds, which halved its load per seed. | The 12 stay. Six seeds with twice the crashes must also reach the old floors. |
+| `test_health.py` no longer required that absent replicas delay only their model. | A substitute now judges the block. A simulation in which all substitutes decline it requires the old result, and that the status names only that model. |
+| `test_judge.py` skipped 12-bit weights under an int16 cache. | They must score above half of the floor, without a conviction. |
+| The streams of `takeovers` ended before their first interim record. | Half of them have one. |
+| A draw after a move, and a close's draw, paused the member. | By design it now works within its window, which the tests bound from both sides. That change had [three defects](bugs/move-to-checking-gateway-resets-window.md), and seeded schedules now count the jobs at all gateways. |
+| The expected failure of `gateway-crash-mid-stream` was removed, without a fix. | The README has it as a limit. The audit simulation bounds the loss at 30 s, and `charges.py` on real processes. |
+| The load generator retries a 503 at up to three gateways, also without `--resume`. | Not restored. Such a request can be on time; `retried_count` counts the retries. |
+
+These changes were found to be as strict as before:
+
+- `test_close_schedules.py` keeps its first 30 faults, and adds more only to reach a traffic floor that now counts fewer streams. `test_token_streams.py` has 90 streams, and at 20981fae also passed with its earlier 60.
+- `test_ring.py` keeps its deadlines, apart from a 2 s preparation that it injects. The backlog of `test_refunds.py` and the old list of `test_transfers.py` moved to `test_settler.py` and the migration's tests, with a real backlog and real stores.
+- The proxy's 3 s limit holds for old requests, and young ones have a shorter one. A large co-op's audit counts may lag by a checkpoint, which `test_checkpoint.py` states exactly; the age of the oldest check does not.
 
 138cddc9 adds the running jobs to the window's 64. The bound of 400, and so P4, is unchanged. For three strategies and 40 seeds, every result was the same before and after at 0.3 and 4 `full` requests/s.
