@@ -20,6 +20,9 @@ Three etcd nodes on loopback, 4 shared cores, and a busy loop in place of stream
 | 3 ms, 67% busy | A write's median, with 10 writes/s and 20 reads/s | 12.8, 12.0, 15.1 ms | 10.8, 12.3, 15.8 ms |
 | | The process's CPU per unit of the loop's work | 120, 114, 126 µs | 113, 123, 133 µs |
 
+Two real gateways with 4 members, at 10 requests/s of 8 + 8 tokens on the same cores, took 16.1, 20.4, 19.5 and 22.3 ms of CPU per request before, and 18.5, 18.9, 22.9 and 20.2 ms with the thread.
+The difference of the means, 0.5 ms, is within that noise. The fix has not run at full size yet.
+
 **What remains.** A commit cycle takes 3 to 4 iterations, and 2 more with a withdrawal, so iterations near 1 s still reach the timeout. The meters of the loop's CPU time no longer include the store client.
 
 **Rejected, without a measurement.** A longer timeout for a gateway that placement hears would leave its records and key checks as late, and placement published the outage only after the first fence.
