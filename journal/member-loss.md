@@ -85,6 +85,21 @@ found no route at their scheduler, and continued at another. No counter of the r
 A longer wait helps a little where a standby takes over. Only the case without one resembles the real run, with as many late streams as refusals, and there no share matters, not even 0.4: the broken chains' capacity is missing.
 Starting recomputations under more pressure was no better either, with 93.2% for a limit of 0.9 and 90.8% for 1.2, against 93.7%. What remains is to repair more chains at once, and to recompute only the lost block of a small model.
 
+## Streams that leave all at once
+
+At full size, the loss of a tenth of the members saturated the gateways. A scheduler paced recomputations only by the prompts that they added, and one that finds no route adds none. So all streams
+of a chain without a standby went to other schedulers in the same instant, although most could have waited for seconds. Now at most ten start per second, unless their pauses are over.
+
+The simulation's options were `kill --duration-s 30 --stolen-share 0.08 --token-s 0.00004 --max-prompt-stretch 2 --kernel-s 0.2 --rate 2.2 --core-count 5`, on 14 seeds. It was not measured with real processes.
+
+| Starts per second | No standbys: on time | `limit` refusals per request | One standby: on time |
+|---|---|---|---|
+| Unlimited | 73.7% | 0.45 | 94.1% |
+| **10** | 97.0% | 0.001 | 98.1% |
+| 5, and pauses of up to 90% of the lead instead of 75% | 97.5% | 0.001 | 98.8% |
+
+The last row gains little for its longer pauses.
+
 ## A slow gateway's handover
 
 The guess was that requests wait for moved members although another scheduler has the model. An idle gateway did that, and now refuses after 0.25 s. But it was not the cause in

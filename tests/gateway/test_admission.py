@@ -342,3 +342,19 @@ def test_burst_on_a_remote_route_is_smaller_if_its_links_are_new_or_a_member_wai
     used_count = count_admitted(True, 0.0)
     assert 0.4 < count_admitted(False, 0.0) / used_count < 0.7
     assert 0.25 < count_admitted(True, 2.0) / used_count < 0.5
+
+
+def test_streams_that_find_no_route_leave_one_at_a_time_unless_they_are_due(simulate):
+    simulation = simulate(model_count=1, chain_count=1, core_count=8.0)
+    planner, jobs = simulation.planner, [simulation.offer_request(max_tokens=2000).job for _ in range(60)]
+    simulation.advance_time(20)
+    for job in jobs:
+        planner.end_attempt(job)
+        planner.queue_recomputation(job, simulation.now_s)
+    counts = []
+    for elapsed_s in (0, 0.01, 0.25, 30):
+        counts.append(0)
+        for job in planner.take_recomputations(simulation.now_s + elapsed_s):
+            planner.release_request(job)
+            counts[-1] += 1
+    assert counts == [1, 0, 1, 58]

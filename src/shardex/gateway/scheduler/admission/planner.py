@@ -52,6 +52,8 @@ MAX_BACKGROUND_PROMPT_SHARE = 0.15
 MAX_BACKGROUND_PRESSURE = 0.6  # Above it, streams recompute one at a time, so that they do not lower the limit.
 RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which its stream is ahead.
 MAX_RECOMPUTATION_WAIT_S = 30.0
+# Between those that could still wait. One that finds no route adds no load here, but leaves for another scheduler.
+MIN_RECOMPUTATION_INTERVAL_S = 0.1
 # The event loop's delay precedes admission, so no route measures it. A refusal takes about two iterations.
 MAX_LASTING_LOOP_DELAY_S = 0.045
 MAX_BURST_LOOP_DELAY_S = 0.07
@@ -112,6 +114,7 @@ class Planner:
         self._recomputations: list[tuple[float, int, Reservation]] = []
         self._queued_jobs: set[Reservation] = set()  # Those in the heap that are not cancelled.
         self._sequence = itertools.count()
+        self._next_recomputation_at_s = 0.0
 
     @property
     def is_idle(self) -> bool:
@@ -294,12 +297,13 @@ class Planner:
 
     def take_recomputations(self, now_s: float) -> Iterator[Reservation]:
         """Yield the queued jobs that may start now, the most urgent first."""
-        while self._recomputations and (self._recomputations[0][0] <= now_s or self.has_recomputation_room()):
+        while self._recomputations and (self._recomputations[0][0] <= now_s or self._may_recompute_early(now_s)):
             *_, job = heapq.heappop(self._recomputations)
             if job in self._queued_jobs:
                 self._queued_jobs.remove(job)
                 self.prepare_attempt(job, job.token_count, 0)
                 self._recomputing.add(job)
+                self._next_recomputation_at_s = now_s + MIN_RECOMPUTATION_INTERVAL_S
                 yield job
 
     def exclude_pause(self, pause_s: float, now_s: float) -> None:
@@ -346,6 +350,9 @@ class Planner:
                 route.lasting_delay_s = self._shared_delay_s
         self.pressure = max(self._measure_loop_pressure(elapsed_s, loop_delay_s), _find_shared_pressure(samples))
         self.limit.update_limit(self.pressure, elapsed_s, self.is_overloaded)
+
+    def _may_recompute_early(self, now_s: float) -> bool:
+        return (self.is_idle or now_s >= self._next_recomputation_at_s) and self.has_recomputation_room()
 
     def _get_route(self, job: Reservation, members: Sequence[MemberState], now_s: float) -> RouteLoad:
         key = job.manifest_id, tuple(members)
