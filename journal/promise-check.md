@@ -357,3 +357,84 @@ These changes were found to be as strict as before:
 - The proxy's 3 s limit holds for old requests, and young ones have a shorter one. A large co-op's audit counts may lag by a checkpoint, which `test_checkpoint.py` states exactly; the age of the oldest check does not.
 
 138cddc9 adds the running jobs to the window's 64. The bound of 400, and so P4, is unchanged. For three strategies and 40 seeds, every result was the same before and after at 0.3 and 4 `full` requests/s.
+
+## A history at full size
+
+P1 to P5 had never been checked in a run of 6,000 members. The recorder ran on one machine, with one account and no resuming, and it asked the API about each request.
+A steady run has 1.3 million requests, and closes 100,000 streams whose cost no client learns. A cluster is too expensive to keep for more than a minute after the load, and only tens of megabytes can be copied from it.
+
+| Option | Result |
+|---|---|
+| Look up every request | About [50 minutes](scale.md) for an earlier run. Each lookup makes several reads of the store. |
+| Look up the touched requests, and compare totals | The closed streams alone need 100,000 lookups, and without them no balance is exact. Not built. |
+| Let the last streams finish | The longest takes several minutes. Not built. |
+| **Read the archive and the logs on the load machines** | 32 µs per record on one core, so about 3 s for 3.6 million records on 48. |
+
+A request has several records, which different machines may read. Its credit adds up over them, and so does a digest that sums a hash of each job's member and block times its credit. So no machine needs an order,
+and one row per request is enough on each side. Writing the rows of 216,000 synthetic requests took 3.7 s and 4.2 MB. The export shares the product's decoder of batches, but not its settlement, and a sample of lookups ties the records to the API.
+
+Two rehearsals had 44 members, 4 gateways and 3 load generators on 3 cores, with gateways, members and a replica killed and a model revoked. All 13 checkers held for 1,619 and 3,422 requests, and the export ended 38 to 41 s after the load.
+The second followed another run on the same co-op, and forced the queries of a large one. Each of 39 corrupted histories fails its checker in `tests/faults/test_load_history.py`.
+A stream that broke has no lower bound there, because the rows have no tokens' times; a table shows its unpaid tokens, and `compound-faults` checks that bound.
+
+### The first run at full size
+
+At ffb17c7d, 2,000 requests/s ran for 600 s with resuming clients. The run lost the store's leader, a gateway machine, a replica machine and a tenth of the members, and slowed one machine of each role.
+The export ended 60 to 65 s after the load, and the files took 82 MB. The check took 20 s without the answers, and those take about 40 core minutes.
+
+| Checker | Observations | Result |
+|---|---|---|
+| P1, P2 | 6,995 and 1,315 scans | Held |
+| P3 | 471 requests and probes | Held; the last use was 0.5 s after the revocation. |
+| P4 | 6,031 members | Held. 59 of 60 cheaters were convicted, the last after 1,260 jobs, and the other had run 773. |
+| P5, each request | 1,287,411 | **One resumed request paid for one position too many**, 5 of 6,720 credit. The cause is not known. None of 252 million received tokens was unpaid. |
+| P5, totals | 502 accounts, 6,032 members, 147 logs | Exact |
+| P5, lookups | 44 | Held, but 48 connections finished only these in 20 s. **A lookup is that slow** after such a run, and the cause is not known. |
+| Lengths; answers | 1,287,411; 19,744 | Held. The sample had all 12,221 interrupted streams with a token, less those with a cheater. |
+
+The streams that the clients closed paid for 94,193 tokens that were not read, under one per stream. Two requests whose ID no client saw cost 10,288 credit.
+
+## Sites, partitions, the proxy and leases
+
+A model that wrote none of the product added four scenarios. Every run had 3 cores of a busy machine. A partition is an nftables rule, so it is silent, has no gap, and can separate any two sets of services.
+
+| Severity | Finding | Measured | State |
+|---|---|---|---|
+| High | A front end that returned from a partition continued a held stream whose client had moved, because the client's FIN had not arrived yet. | 3 of 3 long streams paid twice for 35 to 48 positions | Fixed, 2302cca2 |
+| High | After a continuation, a client attached to the earlier hold, at a scheduler that was cut off and fenced. | 7 streams with 56 to 293 unpaid, unchecked tokens | Fixed, 2302cca2, except for a client that forges an old event ID |
+| Medium | `two-front-ends-close` needed no race: a partition moved the client, and its scheduler was fenced a minute later. | 3 streams with 17 to 32 unpaid tokens, one of them complete | Changed in 84d050be |
+| Medium | Leases end over 4 s. If a block's holders lost theirs before the gateway, its streams failed instead of pausing. | 6 of 6 streams of one model | Fixed, 911a8623 |
+| Low | A non-streamed answer that had attached was not repeated after its scheduler's loss. | One 503, at no charge | Fixed, 2b8e98b5 |
+| Low | A front end that returns from a partition starts a new request that its client has abandoned, and charges for it. | 48 credit, once | Open |
+| Low | In a site that is cut off from the others, a front end moves its client away from a continuation that only that site can reach. | 2 streams failed, with exact credit | Open at c360f5cf |
+| Low | A held stream without a client is lost, and does not pause, if the leases end in that moment. | 1 stream failed, with exact credit | Open at ab119a24 |
+
+Eight kinds of streamed answers, among them tools on three routes, had the content and the cost of uninterrupted ones across five faults. When a site was killed or cut off, none of 222 resuming and proxied requests failed, in two runs.
+
+| Scenario | Last commit | Seed | Checks passed |
+|---|---|---|---|
+| `sites` | c360f5cf | 6001 | 41 of 42 |
+| `compound-faults` | ab119a24 | 6002 | 56 of 57; all 57 at 625f8a67 with seed 6000 |
+| `continuations` | 098d02a7 | 6000 | 25 of 25 |
+| `lost-gateway` | efecf044 | 6000 | 17 of 17 |
+| `spare-replicas` | 21afeadc | 6000 | 17 of 17 |
+| `takeovers` | 625f8a67 | 6000 | 41 of 41 |
+| `signed-leases` | 1c3704c7 | 6000 | 28 of 28 |
+
+The new scenarios were not run against deliberately broken builds. Three of them failed on real defects.
+
+**Errors in the new checks.** The first run of `sites` shared its cores with other scenarios, so its streams crossed several faults and timed out. That overlap found `two-front-ends-close`, so a few long streams keep it.
+`signed-leases` first dropped packets, but a node asks for a signed lease only without a connection, so it now resets them. Pausing replicas for 2 s at a time starts no spare, because they then report no backlog; they now run for 3 ms in 100.
+
+### The last round's edits
+
+| Edit | Verdict |
+|---|---|
+| An excused first token excuses the prompt | **Weaker.** The bound counted tokens, so a stream with no credit at all could hide up to 62 further unpaid tokens. It now counts positions. |
+| `takeovers` with records every 25 s | **Weaker.** Each fault now also meets streams with an interim record, whose credit must not fall. |
+| Seeds are polled every 2 s | **Weaker** by a second. It is 1 s again. |
+| A disconnect within a woken gateway's backlog is bounded only by `max_tokens` | Weaker, and right: those tokens were written, and the case lasts 1 s. |
+| 421 is no refusal; a store outage ends when the store answers | Corrections. |
+| `lost-gateway`, screen fees and exhausted accounts | Stricter. |
+
+`compound-faults` had also excused a resuming client's failure after any two outages. One of them must now be of its scheduler.
