@@ -30,7 +30,8 @@ def download_directly_into_cache():
 def extend_lease_duration():
     """Only a member that is cut off breaks P3.
 
-    While its renewal is overdue it dials no coordinator, because a new connection may pass the partition's filters.
+    While its renewal is overdue it dials no coordinator, and it never requests a signed lease: a new connection may
+    pass the partition's filters and deliver the revocation.
     """
     from shardex.errors import UnavailableError
     from shardex.transport.endpoint import Endpoint
@@ -51,6 +52,7 @@ def extend_lease_duration():
     mock.patch.object(state, "LEASE_DURATION_S", 45.0).start()
     mock.patch.object(state.TrustState, "extend_lease", record_renewal).start()
     mock.patch.object(Endpoint, "connect", connect_unless_overdue).start()
+    mock.patch("shardex.node.link.SIGNED_LEASE_MARGIN_S", 0.0).start()
 
 
 def keep_serving_revoked_blocks():
