@@ -58,6 +58,11 @@ positions, honest scores were at most 2e-5.
 other families, up to 1.8e-3, and their screens disagree in up to 4 of 10,000 comparisons. The largest scores are those of single tokens. The likely reason is that a head's result is then its value times the product of
 its query and key, which can be near 0 before the norm. These models have heads of 20 channels; with Qwen3.5's real heads, 48 probes scored at most 7.2e-6.
 
+The quick test of Qwen3-Next failed on Python 3.11.2 with two screen disagreements, and passed on 3.11.7. The recurrence and the unseeded drift were wrong guesses: on 3.11.7, 2,240 draws of drift scored at most 7.5e-6.
+Natural inputs come from `pydoc_data.topics`, which differs between those releases, and 3.11.2's text gives one of the ten jobs a near tie between two experts. In 40 runs, all 110 disagreements had different routing
+digests; the job scores about 0.17 between such members. With another seed, none of 45,000 screens of that block disagreed. So for this model the test asserts that members with equal digests agree, and
+`benchmarks.tolerance.honest` counts the exceptions.
+
 `benchmarks.tolerance.experts qwen3_5_moe_text --request-count 5`, with 8 of 256 experts, 4 layers per block and 1,366 positions, convicted none of 20 honest jobs, of which 3 had a flip. It suspended none of 10 spans, and
 convicted all 4 jobs with one expert fewer.
 

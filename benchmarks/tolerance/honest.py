@@ -30,6 +30,7 @@ from shardex.model.arrays import REFERENCE_DTYPE
 from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
+from shardex.model.job_layout import BlockLayout
 
 SCORE_THRESHOLDS = (1e-6, 1e-5, 3e-5, 1e-4, 5e-4, 1e-3, 1e-2, 0.1)
 # The share of the comparisons of each family. Long jobs and escalations cost the most.
@@ -63,6 +64,12 @@ class CountingBlock(Block):
         return super().compute_reference(states, matmul, *arguments)
 
 
+def is_routing_equal(layout: BlockLayout, job: JobInput, *outputs: bytes) -> bool:
+    """Return whether the two `outputs` of `job` have the same routing digests. Without experts, they do."""
+    size_bytes = layout.count_output_rows(job) * layout.output_row_size_bytes
+    return np.array_equal(*(layout.read_output_digests(output[-size_bytes:]) for output in outputs))
+
+
 def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequence[JobInput]) -> Tally:
     tally = Tally()
     judge.noisy_run_counts = []
@@ -72,6 +79,8 @@ def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequ
         for job, output, screen_output, verdict in zip(jobs, outputs[index], outputs[index - 1], verdicts, strict=True):
             does_agree = do_outputs_agree(judge.manifest, judge.block_index, job, output, screen_output)
             tally.counts["screen_disagreements"] += not does_agree
+            if not does_agree and is_routing_equal(judge.layout, job, output, screen_output):
+                tally.counts["screen_disagreements_with_equal_routing"] += 1
             tally.counts["unverified"] += verdict.has_unverified_token
             tally.counts["convictions"] += verdict.is_mismatch
             if verdict.is_mismatch:

@@ -41,7 +41,9 @@ def test_no_honest_member_of_a_mixture_of_experts_is_convicted(tmp_path, model_t
     for family in EXPERT_FAMILIES:
         tally = measure_family(model, 3, family, comparison_count=9 if family == "long" else 90, seed=0)
         assert tally.counts["convictions"] == 0
-        if family in ("natural", "long", "ties"):  # With ties, members run different experts.
+        if (model_type, family) == ("qwen3_next", "natural"):  # Python 3.11.2's corpus gives one job a near tie.
+            assert tally.counts["screen_disagreements_with_equal_routing"] == 0
+        elif family in ("natural", "long", "ties"):  # With ties, members run different experts.
             assert bool(tally.counts["screen_disagreements"]) == (family == "ties")
 
 
