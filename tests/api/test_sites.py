@@ -149,3 +149,12 @@ async def test_no_try_begins_after_the_timeout(monkeypatch, start_sites):
     with pytest.raises(Exception, match="full"):
         await read_tokens(gateways[:1])
     assert sum(len(each.engine.requests) for each in gateways) == 1
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+async def test_client_leaves_its_scheduler_only_while_another_site_is_reachable(start_sites, is_cut_off):
+    """A client may reach the other site, whose gateways could not attach it to the hold."""
+    scheduler, near, far = await start_sites("Aab")
+    scheduler.api._links.get_link(far.node.node_id).is_answering = lambda: not is_cut_off
+    assert await read_tokens([scheduler, near, far]) == [500, 500]
+    assert far.api._links.remote_stream_count + near.api._links.remote_stream_count == (not is_cut_off)

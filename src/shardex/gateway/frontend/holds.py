@@ -8,6 +8,8 @@
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
   scheduler's site: with 421 before the first try, or by a closed connection after a later try or a continuation.
+- It stays while the front end reaches none of the other sites, because the client may select one, which would not
+  reach the hold either.
 """
 
 import asyncio
@@ -102,11 +104,10 @@ class HoldFinder:
         links, own_id = self._links, self._node.node_id
         if not (held.may_redirect and (site := links.get_site(own_id)) and site == links.get_site(link.gateway_id)):
             return False
-        other_ids = self._list_gateway_ids() - {own_id, *self._node.registry.outages.rows}
-        return any(
-            (link.is_local or links.get_site(each) != site) and links.get_link(each).is_reachable()
-            for each in other_ids
-        )
+        other_ids = self._list_gateway_ids() - {own_id}
+        remote_ids = {each for each in other_ids if links.get_site(each) != site}
+        target_ids = remote_ids or (other_ids if link.is_local else set())
+        return any(links.get_link(each).is_reachable() for each in target_ids - self._node.registry.outages.rows.keys())
 
     async def find_links(self, held: HeldRequest, manifest: VerifiedManifest, choice_count: int) -> None:
         """Set `held.links`. Raise an error if a choice that the client has a part of is not found."""
