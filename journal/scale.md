@@ -43,6 +43,13 @@ Settlement itself was then the limit, between 2,000 and 4,000 requests/s, until 
 The same first runs showed that 256 concurrent request lookups nearly stopped settlement for two minutes, because each
 decoded a segment's whole member index on a coordinator. Lookups now skip that index and are capped per gateway.
 
+After 600 s at 2,000 requests/s on 147 gateways (`ffb17c7d`), a lookup took about 20 s, while the run's export read the
+whole archive from the same hosts. A segment spans the creation times of all of its requests, so the segments that may hold a
+request continue for as long as any older one runs. They were searched one at a time, newest first. The search now begins
+at the oldest, and ends at a record that no later one can replace. In `test_lookup_searches_no_segment_after_the_final_record`,
+that takes 1 search instead of 20. It has not been timed at full size, where a request still costs one search for each
+segment of its own duration. A closed or reversible record still needs all of them.
+
 ## Every archiver paused at once
 
 With the settler process, a rehearsal of the losses at peak (`05a6b57`) kept the archive within 9,200 batches. The final run

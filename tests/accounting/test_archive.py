@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.accounting import appender, archiver, layout, log
+from shardex.accounting import appender, archive_host, archiver, layout, log
 from shardex.accounting.allowances import IDLE_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
@@ -67,6 +67,26 @@ async def test_backlog_of_many_segments_is_archived_in_order(cooperative):
     assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
     assert count_copies(cooperative.hosts.values()) == {3}
     await assert_requests_pending(cooperative, request_ids)
+
+
+@simulate
+async def test_lookup_searches_no_segment_after_the_final_record(cooperative):
+    """Each older request that ends later makes one more segment span the creation time of `request_id`."""
+    await grant_credit(cooperative.store, "requester", 10**6)
+    gateway = await cooperative.start_gateway("gateway")
+    older_ids = [gateway.writer.create_request_id() for _ in range(20)]
+    await asyncio.sleep(1)
+    request_id = await gateway.commit_request([create_job("member"), create_job("other")])
+    for older_id in older_ids:
+        await gateway.writer.commit(RequestRecord(older_id, "requester", time.time(), []), None)
+        await gateway.commit_request([create_job("member")])
+    with mock.patch.object(archiver, "SEGMENT_BATCH_COUNT", 2):
+        cooperative.start_coordinator()
+        await asyncio.sleep(11)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+    with mock.patch.object(archive_host, "search_segment", wraps=archive_host.search_segment) as search_segment:
+        await assert_requests_pending(cooperative, [request_id])
+    assert search_segment.call_count == 1
 
 
 @simulate

@@ -169,22 +169,27 @@ class History:
     async def _find_archived_request(
         self, state: layout.ArchiveState, query: RequestQuery, has_later_reversal: bool
     ) -> LoggedRequest | None:
-        """Return the newest archived record. Raise UnavailableError if an unreadable segment may hold it."""
+        """Return the newest archived record. Raise UnavailableError if an unreadable segment may hold it.
+
+        The search begins at the oldest segment, because the later ones span a creation time for as long as any older
+        request runs.
+        """
+        newest: LoggedRequest | None = None
         archive_error: UnavailableError | None = None
-        async for segment in self._iterate_segments(state, query):
+        for segment in reversed([each async for each in self._iterate_segments(state, query)]):
             try:
                 requests = await self._search_segment(segment, query)
             except UnavailableError as error:
                 archive_error = error
                 continue
             if requests:
-                record = requests[-1].record
-                may_be_replaced = record.is_interim or (record.is_provisional and has_later_reversal)
-                if archive_error is None or not (may_be_replaced or query.writer_id):
-                    return requests[-1]
+                newest, archive_error = requests[-1], None
+                may_be_replaced = newest.record.is_interim or (newest.record.is_provisional and has_later_reversal)
+                if not (may_be_replaced or query.writer_id):
+                    break
         if archive_error is not None:
             raise archive_error
-        return None
+        return newest
 
     async def _search_logs(self, query: RequestQuery) -> tuple[layout.ArchiveState, list[LoggedRequest]]:
         snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.ARCHIVE_KEY))
