@@ -29,6 +29,7 @@ A stream starts with about 1.8 s of slack, and gains 0.4 s for each second that 
 - **A continued stream's client could move at once.** When all coordinators paused, continuations started and failed within seconds, and 3 of 19 open streams had no hold when their client arrived. It now moves after 5 to 10 s.
 - **A failed stream never needs its hold.** A partition with one chain hands a stream to its front end whenever a member leaves. If that front end is lost before it opens the continuation, no scheduler has the stream. Such a hold now stays for one more front end.
 - **A front end knows when its client has left.** After a partition of 29 s, it continued three streams that their clients had resumed elsewhere, and each was charged twice. It now needs a fresh TCP acknowledgement. Closing the connection instead would end every stream that a store outage has paused.
+- **Any other gateway is better than the scheduler itself.** A front end at a site that was cut off still reached its neighbour, and moved its client, which selected another site. That ended 2 streams in a run of `sites`. If there are other sites, a move now needs one of them to be reachable. Only a unit test has checked that.
 - **A closed connection sends nothing.** A client's kernel delivered an abandoned request 26 s later, when the partition had ended, and its prompt was charged. Clients now reset their connections.
 - **Any hold with the right key is the current one.** A client that moved reached the site that was cut off, and read 109 unpaid tokens from the stream's first part.
 
@@ -75,5 +76,5 @@ Placement also took the partitions of four busy gateways on other machines, whic
 - So does a client's move while its stream has no hold: its scheduler is lost or has no lease, and the continuation has not started.
 - A client with a single URL, as behind a load balancer, is not redirected.
 - A new request that waited at a front end through a partition may start afterwards. It is charged until the client's reset arrives.
-- A client can be moved away from a site that is cut off from the others, which then cannot reach its hold. That ended 2 streams in a later run of `sites`, in which all credit was exact.
+- An idle link shows a partition only after up to about 6 s. Until then, a client can be moved to a site that does not reach its hold.
 - One of the 1.29 million requests at full size was charged for one position twice, after its client had moved. Its old front end probably wrote a token of a continuation to the abandoned connection. That run preceded the test for a TCP acknowledgement, and the case was not reproduced.
