@@ -405,9 +405,9 @@ A model that wrote none of the product added four scenarios. Every run had 3 cor
 | Medium | `two-front-ends-close` needed no race: a partition moved the client, and its scheduler was fenced a minute later. | 3 streams with 17 to 32 unpaid tokens, one of them complete | Changed in 84d050be |
 | Medium | Leases end over 4 s. If a block's holders lost theirs before the gateway, its streams failed instead of pausing. | 6 of 6 streams of one model | Fixed, 911a8623 |
 | Low | A non-streamed answer that had attached was not repeated after its scheduler's loss. | One 503, at no charge | Fixed, 2b8e98b5 |
-| Low | A front end that returns from a partition starts a new request that its client has abandoned, and charges for it. | 48 credit, once | Open |
+| Low | A front end that returns from a partition starts a new request that its client has abandoned, and charges for it. | 48 credit, once | Changed in d6672bb7; the rest is [open](bugs/abandoned-request-is-charged.md) |
 | Low | In a site that is cut off from the others, a front end moves its client away from a continuation that only that site can reach. | 2 streams failed, with exact credit | Open at c360f5cf |
-| Low | A held stream without a client is lost, and does not pause, if the leases end in that moment. | 1 stream failed, with exact credit | Open at ab119a24 |
+| Low | A held stream without a client is lost, and does not pause, if the leases end in that moment. | 1 stream failed, with exact credit | [Open](bugs/lease-expiry-ends-hold.md) at ab119a24 |
 
 Eight kinds of streamed answers, among them tools on three routes, had the content and the cost of uninterrupted ones across five faults. When a site was killed or cut off, none of 222 resuming and proxied requests failed, in two runs.
 
