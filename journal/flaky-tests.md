@@ -59,3 +59,8 @@ the first `text_offset` of an output.
 The same was done for the fixes of retries in backoff, untagged calls, heartbeat revisions, the age of gateways' rows, pattern escapes, a judge's
 status without a lease, new API keys and reasoning opened by the prompt. All their tests failed. Two more parts had no test, and now do: that a
 failed attempt's successor is routed as a retry, and the age of a demand report.
+
+## The long answer of the families' test
+
+`test_family_matches_transformers_with_drafts_a_prefix_and_a_failover[gpt_oss]` failed once, with a token 0.034 below the best logit. Its wait for a rejected draft had begun to change the prompt, so timing selected
+the answer of 400 tokens. The likely cause is a near tie between experts in one such answer, which was not confirmed. The long answer has its earlier, fixed prompt again, and passed three times for each family.

@@ -96,7 +96,9 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
             accepted_count = await fetch_metric(cluster, "drafts_accepted_total")
             return 10 < accepted_count < await fetch_metric(cluster, "drafts_sent_total")
 
+        last_token_id = prompt[-1]
         await wait_until(send_request_and_count_drafts)
+        prompt[-1] = last_token_id  # Otherwise timing would select the long answer, and its near ties between experts.
         response, token_ids = await send_request(), []
         assert response["usage"]["prompt_tokens_details"]["cached_tokens"] > 100
         async for event in client.stream_events("/v1/completions", body | {"prompt": prompt, "max_tokens": 400}):
