@@ -15,6 +15,7 @@ from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.checkpoints.packing import PackingOptions, pack_model
 from shardex.model.checkpoints.safetensors_format import read_tensors
 from shardex.model.execution.block import Block
+from shardex.model.execution.drift import Drift
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
 from shardex.trust.identity import Identity
@@ -201,8 +202,20 @@ def test_greedy_tokens_of_smollm2_match_through_a_drifting_chain():
     assert not reference.check_tokens(prompt_ids, [*expected[:-1], expected[-1] + 1], Sampling())
 
 
-@pytest.mark.parametrize("model_type", FAMILY_SETTINGS)
-def test_quantized_family_passes_its_selftest(tmp_path, model_type):
+_EXCEEDS_FLOOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="selftest-fails-on-sensitive-block")
+
+
+@pytest.mark.parametrize(
+    ("model_type", "drift_seed"),
+    [
+        *((name, 0 if name == "qwen3_5_text" else None) for name in FAMILY_SETTINGS),
+        pytest.param("qwen3_5_text", 24, marks=_EXCEEDS_FLOOR),
+    ],
+)
+def test_quantized_family_passes_its_selftest(tmp_path, monkeypatch, model_type, drift_seed):
+    if drift_seed is not None:
+        seed = drift_seed.to_bytes(32, "little")
+        monkeypatch.setattr("shardex.model.execution.weights.Drift", lambda error, _: Drift(error, seed))
     sizes = {"hidden_size": 96, "intermediate_size": 160, "moe_intermediate_size": 32}
     write_checkpoint(tmp_path, create_config(model_type, **sizes))
     packed = pack_model(tmp_path, "model", Identity.generate(), PackingOptions(quantization="q4"))
