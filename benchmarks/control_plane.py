@@ -32,12 +32,15 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.node.loading import read_file
 from shardex.node.runtime import open_node
 from shardex.registry.access import create_invitation_secrets
+from shardex.registry.coverage import Coverage
+from shardex.store.table import refresh_tables
 from shardex.tasks import run_together
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
 PHASE_TIMEOUT_S = 400
 STEADY_DURATION_S = 30
+LEADER_DURATION_S = 15
 QUERY_PATHS = ("/healthz", "/v1/models", "/v1/audits", "/v1/status", "/v1/members")
 TRAFFIC_NAMES = [f"shardex_store_{name}_total" for name in ("messages", "keys", "received_bytes")]
 
@@ -61,7 +64,7 @@ class Benchmark:
 
     async def run_demand(self):
         async with self._measure_costs("changing demand"):
-            await run_together(self._change_demand(), asyncio.sleep(60))
+            await run_together(self._change_demand(), asyncio.sleep(10 * LEADER_DURATION_S + 1))
 
     async def run_ledger(self):
         measuring = measure_ledger(
@@ -122,14 +125,19 @@ class Benchmark:
         print(f"  logged: {messages.most_common(4)}")
 
     async def _change_demand(self):
-        """Demand has a Zipf distribution, and another model leads every 15 s, so members move."""
+        """Demand has a Zipf distribution, and its leader changes. Print the holders that front ends see it gain."""
         registry = self._cluster.registry
-        manifest_ids = [manifest.manifest_id for manifest in registry.list_current_manifests()]
+        manifests, coverage = registry.list_current_manifests(), Coverage(registry)
         while True:
-            manifest_ids.insert(0, manifest_ids.pop())
-            demand = {each: 100 * self._member_count / rank for rank, each in enumerate(manifest_ids, 1)}
+            manifests.insert(0, manifests.pop())
+            demand = {each.manifest_id: 100 * self._member_count / rank for rank, each in enumerate(manifests, 1)}
             await registry.report_demand("benchmark", demand, [])
-            await asyncio.sleep(15)
+            started_at_s, counts = time.monotonic(), []
+            for elapsed_s in range(1, LEADER_DURATION_S + 1):
+                await refresh_tables(registry.store, [registry.partitions, registry.coverage])
+                counts.append(sum(coverage.count_holders(manifests[0])))
+                await asyncio.sleep(started_at_s + elapsed_s - time.monotonic())
+            print("  the leader's new holders, by second:", *(count - counts[0] for count in counts))
 
     def _get_total(self, name):
         return sum(array[COUNTER_NAMES.index(name)] for array in self._arrays)

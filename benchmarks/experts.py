@@ -27,6 +27,7 @@ from shardex.model.execution.block import Block
 from shardex.model.reference import open_model
 
 VOCABULARY_SIZE, PROMPT_LENGTH, STREAM_COUNT, CACHED_COUNT = 1024, 512, 16, 32
+ROUND_COUNT = 21
 # The architecture; the hidden, expert and head size; the numbers of heads, KV heads, experts and active experts.
 SHAPES = {
     "qwen3-30b": ("qwen3moe", 2048, 768, 128, 32, 4, 128, 8),
@@ -103,15 +104,21 @@ def read_lines(words: np.ndarray, stream_count: int) -> int:
     return total
 
 
-def measure_bandwidth(memory: np.ndarray, thread_count: int) -> float:
-    """Return the best bytes/s of several patterns of access."""
-    durations_s = []
+def measure_one_stream(block: Block, memory: np.ndarray, thread_count: int, read_size_bytes: int) -> dict[str, float]:
+    """Return the rates of decoding and of the best pattern of reads, as medians of rounds that alternate them.
+
+    A shared host's bandwidth changes within a second. Threads take the parts of `memory` in turn, as they take tasks.
+    """
+    steps_ms, reads_s, parts = [], {count: [] for count in (1, 3, 5, 7, 13)}, np.array_split(memory, 64)
     with ThreadPoolExecutor(thread_count) as pool:
-        for stream_count in (1, 1, 3, 5, 7, 13):
-            start_s = time.perf_counter()
-            list(pool.map(read_lines, np.array_split(memory, thread_count), [stream_count] * thread_count))
-            durations_s.append(time.perf_counter() - start_s)
-    return memory.nbytes / min(durations_s)
+        for _ in range(ROUND_COUNT):
+            steps_ms.append(measure_step([block], 1, CACHED_COUNT, 1, duration_s=0.05))
+            for stream_count, durations_s in reads_s.items():
+                start_s = time.perf_counter()
+                list(pool.map(read_lines, parts, [stream_count] * len(parts)))
+                durations_s.append(time.perf_counter() - start_s)
+    bytes_per_s = memory.nbytes / min(map(np.median, reads_s.values()))
+    return {"decode_1": 1000 / np.median(steps_ms), "limit_1": bytes_per_s / read_size_bytes}
 
 
 def measure_llama(program: Path, path: Path, thread_count: int) -> dict[str, float]:
@@ -127,9 +134,8 @@ def measure_llama(program: Path, path: Path, thread_count: int) -> dict[str, flo
     return {"decode_1": single["speed_tg"], "decode_16": batch["speed_tg"], "prompt": prompt["speed_pp"]}
 
 
-def measure_shardex(block: Block) -> dict[str, float]:
-    cases = {"decode_1": (1, CACHED_COUNT, 1), "decode_16": (STREAM_COUNT, CACHED_COUNT, 1)}
-    cases["prompt"] = (1, 0, PROMPT_LENGTH)
+def measure_batches(block: Block) -> dict[str, float]:
+    cases = {"decode_16": (STREAM_COUNT, CACHED_COUNT, 1), "prompt": (1, 0, PROMPT_LENGTH)}
     return {name: 1000 * case[0] * case[2] / measure_step([block], *case) for name, case in cases.items()}
 
 
@@ -147,8 +153,8 @@ def main() -> None:
         manifest, tensors = open_model(resolve_model_directory(str(path)), 1, kv_dtype="int16")
         block = Block(manifest, 0, tensors, thread_count=thread_count)
         for _ in range(arguments.repeat_count):
-            rates = {"shardex": measure_shardex(block)}
-            rates["shardex"]["limit_1"] = measure_bandwidth(memory, thread_count) / read_size_bytes
+            rates = {"shardex": measure_one_stream(block, memory, thread_count, read_size_bytes)}
+            rates["shardex"] |= measure_batches(block)
             if arguments.llama_bench:
                 rates["llama.cpp"] = measure_llama(arguments.llama_bench, path, thread_count)
             print(

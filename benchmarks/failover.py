@@ -24,8 +24,7 @@ from shardex.trust.identity import Role
 
 BLOCK_INDEX = 1
 SIGNAL_TOKEN_COUNT = 20
-# The signal, and the `min_prefix_multiplication_count` that enables or disables resumed tickets.
-MODES = {"kill-recompute": (signal.SIGKILL, 1 << 60), "kill": (signal.SIGKILL, 1), "leave": (signal.SIGTERM, 1)}
+MODES = {"kill": signal.SIGKILL, "leave": signal.SIGTERM}
 
 
 def time_block_prefill(cluster: LocalCluster, arguments: argparse.Namespace, prompt_ids: list[int]) -> float:
@@ -56,7 +55,7 @@ async def measure_mode(arguments: argparse.Namespace, cluster: LocalCluster, mod
                 token_ids += new_ids
                 times_s.append(time.perf_counter())
             if holders and len(token_ids) >= SIGNAL_TOKEN_COUNT:  # The busier holder is the one on the route.
-                os.kill(max(holders, key=lambda holder: holder.cpu_times().user).pid, MODES[mode][0])
+                os.kill(max(holders, key=lambda holder: holder.cpu_times().user).pid, MODES[mode])
                 holders = []
     gap_s = max(stop - start for start, stop in itertools.pairwise(times_s))
     print(
@@ -70,7 +69,7 @@ async def measure_modes(arguments: argparse.Namespace) -> None:
     tokenizer = Tokenizer.from_file(str(arguments.model / "tokenizer.json"))
     prompt_ids = tokenizer.encode(topics["specialnames"]).ids[: arguments.prompt_token_count]
     for mode in arguments.modes:
-        settings = {"max_cores": arguments.core_count, "min_prefix_multiplication_count": MODES[mode][1]}
+        settings = {"max_cores": arguments.core_count, "min_prefix_multiplication_count": 1}
         with tempfile.TemporaryDirectory() as directory:
             options = LocalClusterOptions(Path(directory), (str(arguments.model),), node_settings=settings)
             async with start_local_cluster(options) as cluster:

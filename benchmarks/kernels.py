@@ -39,7 +39,9 @@ def create_prompt(token_count: int) -> bytes:
     return encode_tokens(_GENERATOR.integers(1000, size=token_count))
 
 
-def measure_step(blocks: list[Block], stream_count: int, cached_count: int, token_count: int) -> float:
+def measure_step(
+    blocks: list[Block], stream_count: int, cached_count: int, token_count: int, duration_s: float = 1.0
+) -> float:
     """Time one step of `token_count` tokens for each stream, after `cached_count` positions."""
     caches = [[block.create_cache(cached_count + token_count) for _ in range(stream_count)] for block in blocks]
 
@@ -54,7 +56,7 @@ def measure_step(blocks: list[Block], stream_count: int, cached_count: int, toke
 
     if cached_count:
         run_step(0, cached_count)
-    return measure_ms(lambda: run_step(cached_count, token_count))
+    return measure_ms(lambda: run_step(cached_count, token_count), duration_s)
 
 
 def escalate_job(block: Block, job: JobInput, output: bytes) -> None:

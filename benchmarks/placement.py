@@ -4,11 +4,13 @@ Example: python -m benchmarks.placement --members 6000 --gateways 200 --rate 200
 
 A block is admitted ADMISSION_DURATION_S after its assignment, and demand reaches the planner REPORT_DELAY_S late. A
 request goes to a scheduler in proportion to its chains, or to another if those are full. It is refused if all are.
-Members leave as in `benchmarks.machines`, and a stream stays on its first chain whatever moves.
+Members leave as in `benchmarks.machines`, and a stream stays on its first chain whatever moves. With `--kill-at-s`, a
+tenth of the members is killed, and the report counts the streams whose scheduler has a replacement for them.
 """
 
 import argparse
 import collections
+import itertools
 import random
 import time
 
@@ -19,7 +21,7 @@ from shardex.coordinator.placement.model import BlockCost
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.coordinator.placement.schedulers import AssignmentInput, SchedulerAssigner, estimate_partition_loads
 from shardex.coordinator.placement.takeover import DEMAND_TIME_CONSTANT_S
-from shardex.registry.records import Capacity, MemberRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord
 from shardex.testing.workloads import generate_arrivals
 
 MODEL_COUNT = 40
@@ -32,6 +34,7 @@ ADMISSION_DURATION_S = 4
 MAX_CHAIN_STREAM_COUNT = 200
 CHURN_SHARE_PER_S = 0.01 / 60
 ABSENCE_DURATION_S = 30
+KILLED_SHARE = 0.1
 START_S = -60
 WARM_UP_S = 60
 
@@ -49,7 +52,9 @@ class PlacementSimulation:
 
     def run_round(self, demand, now_s):
         for key, block in self._assignments.pop(now_s, ()):
-            if block in (record := self.records[key]).assigned_blocks and block not in record.admitted_blocks:
+            if key in self._absent_until_s:
+                self._assignments[now_s + ROUND_INTERVAL_S].append((key, block))
+            elif block in (record := self.records[key]).assigned_blocks and block not in record.admitted_blocks:
                 self.records[key] = replace(record, admitted_blocks=(*record.admitted_blocks, block))
         for key in self.records:
             if self.generator.random() < CHURN_SHARE_PER_S * ROUND_INTERVAL_S:
@@ -96,22 +101,48 @@ class PlacementSimulation:
         moves = self._assigner.plan_moves(AssignmentInput(self.partitions, sizes, loads, ids, ids, ids, ()), now_s)
         self.partitions |= {key: replace(self.partitions[key], scheduler_id=each) for key, each in moves.items()}
 
-    def count_chains(self):
-        """Return the number of whole chains, by model and scheduler."""
-        counts = collections.Counter(
-            (self.partitions[record.partition_id].scheduler_id, record.block.manifest_id, record.block.block_index)
-            for record in self.records.values()
-            if record.is_admitted and record.is_online
+    def map_loaders(self):
+        """Return the online admitted members by scheduler and block."""
+        loaders = collections.defaultdict(list)
+        for key, record in self.records.items():
+            for block in record.admitted_blocks if record.is_online else ():
+                loaders[self.partitions[record.partition_id].scheduler_id, block].append(key)
+        return loaders
+
+    def list_chains(self):
+        """Return the members of the chains that front ends count, by model and scheduler."""
+        loaders, chains = self.map_loaders(), {name: {} for name in self.block_costs}
+        assigned_keys = {(each.partition_id, each.block) for each in self.records.values()}
+        for partition_id, row in self.partitions.items():
+            columns = []
+            for index in range(len(self.block_costs[row.manifest_id])):
+                keys = loaders[row.scheduler_id, block := BlockId(row.manifest_id, index)]
+                standby_ids = keys[:1] if (partition_id, block) in assigned_keys else []
+                columns.append([key for key in keys if self.records[key].block == block] or standby_ids)
+            if all(columns):
+                chains[row.manifest_id][row.scheduler_id] = list(zip(*columns, strict=False))
+        return chains
+
+    def kill_members(self, streams, now_s):
+        """Print what becomes of `streams`, which are tuples of a model, a scheduler and a chain."""
+        killed_ids = self.generator.sample(sorted(self.records), round(KILLED_SHARE * len(self.records)))
+        self._absent_until_s |= dict.fromkeys(killed_ids, now_s + ABSENCE_DURATION_S)
+        loaders, counts = self.map_loaders(), collections.Counter()
+        for (name, gateway_id, chain), count in collections.Counter(streams).items():
+            if not set(chain).isdisjoint(killed_ids):
+                columns = [loaders[gateway_id, BlockId(name, index)] for index in range(len(chain))]
+                if all(set(keys).difference(self._absent_until_s) for keys in columns):
+                    counts["have a route at their scheduler"] += count
+                elif all(self.records[key].block == BlockId(name, index) for index, key in enumerate(chain)):
+                    counts["have none"] += count
+                else:
+                    counts["have none, on a chain that has changed its model"] += count
+        print(
+            f"The kill ends {counts.total()} streams", *(f"{n} {text}" for text, n in sorted(counts.items())), sep="; "
         )
-        chain_counts = {name: {} for name in self.block_costs}
-        for row in self.partitions.values():
-            indexes = range(len(self.block_costs[row.manifest_id]))
-            if count := min(counts[row.scheduler_id, row.manifest_id, index] for index in indexes):
-                chain_counts[row.manifest_id][row.scheduler_id] = count
-        return chain_counts
 
 
-def simulate_placement(member_count, gateway_count, rate_per_s, duration_s, seed):
+def simulate_placement(member_count, gateway_count, rate_per_s, duration_s, seed, kill_at_s):
     simulation, arrivals = PlacementSimulation(member_count, gateway_count, seed), collections.defaultdict(list)
     for arrival in generate_arrivals("full", rate_per_s, duration_s, MODEL_COUNT, 8192, seed):
         arrivals[int(arrival.arrival_s)].append(arrival)
@@ -127,8 +158,15 @@ def simulate_placement(member_count, gateway_count, rate_per_s, duration_s, seed
                 for each in arrivals[now_s - age_s]:
                     demand[str(each.model_index)] += (each.prompt_tokens + each.output_tokens) / REPORT_DURATION_S
             simulation.run_round(demand, now_s)
-            chain_counts = simulation.count_chains()
-        for name, gateway_id in endings.pop(now_s, ()):
+            chains = simulation.list_chains()
+            chain_counts = {name: {key: len(each) for key, each in chains[name].items()} for name in chains}
+            if kill_at_s is not None and 0 <= now_s - kill_at_s < 2 * ABSENCE_DURATION_S and now_s % 6 == 0:
+                chain_count = sum(sum(each.values()) for each in chain_counts.values())
+                change_count = simulation.changes["changes of scheduler"]
+                print(f"{now_s} s: {chain_count} chains; {change_count} changes of scheduler; {refusal_count} refused")
+        if now_s == kill_at_s:
+            simulation.kill_members(itertools.chain(*endings.values()), now_s)
+        for name, gateway_id, _ in endings.pop(now_s, ()):
             stream_counts[name, gateway_id] -= 1
             gateway_counts[gateway_id] -= 1
         started_counts = collections.Counter()
@@ -146,7 +184,8 @@ def simulate_placement(member_count, gateway_count, rate_per_s, duration_s, seed
             stream_counts[name, gateway_id] += 1
             gateway_counts[gateway_id] += 1
             started_counts[gateway_id] += 1
-            endings[now_s + 1 + int(arrival.output_tokens * TOKEN_INTERVAL_S)].append((name, gateway_id))
+            stream = name, gateway_id, simulation.generator.choice(chains[name][gateway_id])
+            endings[now_s + 1 + int(arrival.output_tokens * TOKEN_INTERVAL_S)].append(stream)
             gateway_loads.append(gateway_counts[gateway_id])
             chain_loads.append(stream_counts[name, gateway_id] / counts[gateway_id])
         gateway_rates += [count for count in started_counts.values() for _ in range(count)]
@@ -173,5 +212,5 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=float, default=250)
     parser.add_argument("--duration-s", type=int, default=360)
     parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-    simulate_placement(arguments.members, arguments.gateways, arguments.rate, arguments.duration_s, arguments.seed)
+    parser.add_argument("--kill-at-s", type=int)
+    simulate_placement(*vars(parser.parse_args()).values())

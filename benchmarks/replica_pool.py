@@ -52,7 +52,9 @@ async def inject_fault(simulation, fault, rate_per_s):
 @run_in_virtual_time
 async def measure_delays(model, fault, seed, arguments):
     with pytest.MonkeyPatch.context() as patch:
-        size = Size(arguments.gateways, arguments.replicas, arguments.models, 45_000, 0.02, site_count=3)
+        size = Size(
+            arguments.gateways, arguments.replicas, arguments.models, arguments.positions_per_s, 0.02, site_count=3
+        )
         simulation = Simulation(model, patch, seed, size)
         utilization = arguments.utilization * (0.6 if fault in ("site", "third") else 1)
         injection = asyncio.create_task(inject_fault(simulation, fault, simulation.get_rate_per_s(utilization)))
@@ -80,6 +82,7 @@ def main():
     parser.add_argument("--gateways", type=int, default=154)
     parser.add_argument("--replicas", type=int, default=70)
     parser.add_argument("--models", type=int, default=40)
+    parser.add_argument("--positions-per-s", type=float, default=45_000, help="Of one replica.")
     parser.add_argument("--utilization", type=float, default=0.5, help="`site` and `third` get 60%% of it.")
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])

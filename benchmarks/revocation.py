@@ -23,13 +23,13 @@ from shardex.cluster.client import provision_publisher
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import Shard
-from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoints.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import open_node
 from shardex.testing.faults.partition import partition_node
 from shardex.trust.identity import Role
+from shardex.trust.manifest_signing import sign_manifest
 from shardex.trust.revocation import Revocation, RevocationKind
 
 MODEL_COUNT = 5

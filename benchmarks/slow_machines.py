@@ -14,6 +14,7 @@ on average, which is fitted to journal/slow-machines.md.
 | kill, pause, slow | Halfway, a tenth of the members end, stop answering, or keep a third of their speed. |
 | surge | Halfway, a second model with a sixth of the partitions gets --surge-rate more per chain, for 8 s. |
 | stall | Halfway, all members stop for 1 s. |
+| stutter | About every 5 s, one machine stops for 0.5 to 2 s. |
 """
 
 import argparse
@@ -66,6 +67,7 @@ MACHINE_COUNT = 13
 MIN_BLOCK_COUNT = 4  # That of stand-in 0.
 WARM_UP_S = 60.0
 MEAN_BURST_DURATION_S = 15.0
+MEAN_STALL_INTERVAL_S = 5.0
 PROMPT_PASS_ROW_COUNT = 512
 LINK_ROUND_TRIP_COUNT = 5
 SURGE_DURATION_S = 8.0  # Until placement has added chains.
@@ -281,11 +283,11 @@ class World:
             for key in keys
         }
         members = {member.member_id: member for member in itertools.chain(*holders.values())}
-        loaded_count = self.options.chain_count + self.options.standby_count
         loaders = {key: list(each) for key, each in holders.items()}
-        for member in random.sample(list(members.values()), len(members)):
-            other_keys = [key for key in keys if key[0] != member.chain_block[0]]
-            if len(loaders[key := min(other_keys, key=lambda key: len(loaders[key]))]) < loaded_count:
+        for key in keys:
+            others = [each for each in members.values() if all(name != key[0] for name, _ in each.usable_blocks)]
+            others.sort(key=lambda each: (len(each.usable_blocks), random.random()))
+            for member in others[: int(self.options.standby_count + random.random())]:
                 loaders[key].append(member)
                 member.usable_blocks.add(key)
         return types.SimpleNamespace(
@@ -352,6 +354,14 @@ class World:
         while True:
             machine.stolen_share = min(0.55, generator.gammavariate(2, 0.1))
             await asyncio.sleep(generator.expovariate(1 / MEAN_BURST_DURATION_S))
+
+    async def stall_machines(self, generator):
+        while True:
+            await asyncio.sleep(generator.expovariate(1 / MEAN_STALL_INTERVAL_S))
+            machine, duration_s = generator.choice(self.machines), generator.uniform(0.5, 2.0)
+            for member in self.directory.members.values():
+                if member.machine is machine:
+                    member.resumed_at_s = self.loop.time() + duration_s
 
     async def share_cores(self):
         """Other schedulers load the members' machines as this one does."""
@@ -457,6 +467,8 @@ class World:
         if scenario == "tenants":
             machines = *self.machines, self.gateway_machine
             tasks += [self.vary_tenants(each, random.Random(random.random())) for each in machines]
+        elif scenario == "stutter":
+            tasks.append(self.stall_machines(random.Random(seed)))
         elif scenario not in ("calm", "surge"):
             delay_s = WARM_UP_S + self.options.duration_s / 2
             self.loop.call_later(delay_s, self.inject_fault, scenario, random.Random(seed))
@@ -512,13 +524,15 @@ def format_results(results):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall", "surge"])
+    parser.add_argument(
+        "scenarios", nargs="+", choices=["calm", "tenants", "kill", "pause", "slow", "stall", "stutter", "surge"]
+    )
     parser.add_argument("--rate", type=float, default=2.0, help="Requests/s per chain; 2 is the co-op's target.")
     parser.add_argument("--surge-rate", type=float, default=30.0, help="That of a new leader at 2,000 requests/s.")
     parser.add_argument("--block-count", type=int, default=6, choices=range(4, 9))
     parser.add_argument("--chain-count", type=int, default=1, help="Per partition.")
     parser.add_argument("--partition-count", type=int, default=6)
-    parser.add_argument("--standby-count", type=int, default=1, help="Per block of a partition.")
+    parser.add_argument("--standby-count", type=float, default=2.0, help="The mean, per block.")
     parser.add_argument("--duration-s", type=float, default=60.0)
     parser.add_argument("--round-trip-s", type=float, default=0.04)
     parser.add_argument("--token-s", type=float, default=0.00015, help="The gateway's CPU time per token.")

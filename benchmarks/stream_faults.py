@@ -14,6 +14,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -38,6 +39,8 @@ from shardex.trust.identity import Role
 SITE_COUNT = 3
 EDGE_DELAY_S = 0.02
 FAULT_DURATION_S = 30.0
+SLOWDOWN_FACTOR = 3
+TIME_SLICE_S = 0.003
 HOLD_DURATION_S = 32.0
 RESPONSE_TIMEOUT_S = 150.0
 
@@ -93,17 +96,28 @@ async def lose_schedulers(cluster: LocalCluster, signal_number: int, max_count: 
     await lose_nodes(cluster, nodes[:max_count], signal_number, FAULT_DURATION_S)
 
 
-async def starve_scheduler(cluster: LocalCluster) -> None:
-    """The gateway with the most members runs for 20 ms in every 0.8 s, which is too often to count as silent."""
-    ownership = cluster.registry.ownership
-    process = psutil.Process(
-        max(cluster.list_nodes(Role.GATEWAY), key=lambda node: len(ownership.list_owned_ids(node.id))).pid
-    )
-    for _ in range(round(FAULT_DURATION_S / 0.8)):
+def starve_process(pid: int) -> None:
+    """Measure its CPU time for 3 s, and then give it a third of that rate, in short slices."""
+
+    def read_cpu_time_s() -> float:
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+
+    process, start_cpu_s = psutil.Process(pid), read_cpu_time_s()
+    time.sleep(3)
+    cpu_share = (read_cpu_time_s() - start_cpu_s) / 3 / SLOWDOWN_FACTOR
+    start_cpu_s, start_s = read_cpu_time_s(), get_monotonic_s()
+    while (elapsed_s := get_monotonic_s() - start_s) < FAULT_DURATION_S:
         process.suspend()
-        await asyncio.sleep(0.78)
+        time.sleep(max(0.0, (read_cpu_time_s() - start_cpu_s) / cpu_share - elapsed_s))
         process.resume()
-        await asyncio.sleep(0.02)
+        time.sleep(TIME_SLICE_S)
+
+
+async def starve_gateways(cluster: LocalCluster) -> None:
+    """They are the one with the most members and the one with the fewest, which is mostly a front end."""
+    ownership = cluster.registry.ownership
+    nodes = sorted(cluster.list_nodes(Role.GATEWAY), key=lambda node: len(ownership.list_owned_ids(node.id)))
+    await asyncio.gather(*(asyncio.to_thread(starve_process, node.pid) for node in (nodes[0], nodes[-1])))
 
 
 async def lose_block(cluster: LocalCluster, signal_number: int) -> None:
@@ -156,7 +170,7 @@ FAULTS = {
     "kill-gateway": functools.partial(lose_schedulers, signal_number=signal.SIGKILL, max_count=1),
     "pause-gateway": functools.partial(lose_schedulers, signal_number=signal.SIGSTOP, max_count=1),
     "pause-schedulers": functools.partial(lose_schedulers, signal_number=signal.SIGSTOP, max_count=1000),
-    "starve-gateway": starve_scheduler,
+    "starve-gateway": starve_gateways,
     "kill-block": functools.partial(lose_block, signal_number=signal.SIGKILL),
     "pause-block": functools.partial(lose_block, signal_number=signal.SIGSTOP),
     "store-30": functools.partial(lose_role, role=Role.STORE, count=2, duration_s=30),

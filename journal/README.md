@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Partitions on separate machines](partitions-at-scale.md)
 - [The tail on separate machines](tail-at-scale.md)
 - [Faults on separate machines](faults-at-scale.md)
+- [Why requests are late on separate machines](late-requests.md)
 - [A prototype of the data plane](data-path-prototype.md)
 - [Partitions with one scheduler](partitions.md)
 - [Why a change of the most popular model made streams late](leader-change.md)
@@ -16,6 +17,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Routes that outlive their chains](remnant-routes.md)
 - [Headroom for a model that surges, and a gateway with part of a core](surge-headroom.md)
 - [Why repaired chains refused requests](member-loss.md)
+- [Chains that lose a member](chain-repair.md)
 - [Restarts, slow answers and sites](restarts-and-sites.md)
 - [Losing a site, and every fault with stock and resuming clients](site-loss.md)
 - [Chains with lasting links](lasting-chains.md)
@@ -23,11 +25,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [Holds and resuming clients](holds.md)
 - [Closing and continuing the streams of a lost scheduler](closes.md)
 - [One cost model for admission, pacing and failover](cost-model.md)
+- [Overload where members share the gateways' cores](shared-cores.md)
 - [Token messages instead of HTTP forwarding](token-messages.md)
 - [CPU time outside the kernels](gateway-cpu.md)
-- [Chain protocol 2](protocol-2.md)
+- [Chain protocol 2](protocol-2.md), partly superseded by [frames](frames.md)
 - [Review of chain protocol 2](protocol-2-review.md)
-- [The chain protocol](chain-protocol.md), partly superseded by [protocol-2](protocol-2.md)
+- [The chain protocol](chain-protocol.md), partly superseded by [protocol-2](protocol-2.md), partly superseded by [frames](frames.md)
 - [Direct or relayed edges](direct-or-relayed.md)
 - [int16 edges](int16-edges.md)
 - [Speculative decoding in flight](speculation.md)
@@ -43,7 +46,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Why a co-op on separate machines missed deadlines while its cores idled](slow-machines.md), partly superseded by [cost-model](cost-model.md)
 - [Routing around busy machines](busy-machines.md)
 - [Routes by measured speed](routes-by-speed.md), partly superseded by [lasting-chains](lasting-chains.md)
-- [A tenth of the members paused at 80% of the peak](paused-members.md)
+- [A tenth of the members paused at 80% of the peak](paused-members.md), partly superseded by [cost-model](cost-model.md)
 - [Sixteen streams on one machine](shared-machine-batches.md)
 - [Message priorities and flow control](message-priorities.md)
 - [Memory under a steady load](memory.md)
@@ -60,19 +63,20 @@ Each file records one design decision: the problem, the options with their numbe
 - [Judging mixtures of experts](expert-routing.md)
 - [gpt-oss, GLM-4.5-Air, GGUF files and the speed of experts](expert-families.md)
 - [Recurrent layers: Qwen3.5 and Qwen3-Next](recurrent-layers.md)
-- [Measuring P4 against cheating strategies](cheating-strategies.md)
+- [Measuring P4 against cheating strategies](cheating-strategies.md), partly superseded by [protocol-2](protocol-2.md)
 - [Strategies designed from the documentation alone](docs-only-strategies.md)
-- [Followers that compute nothing](coalitions.md)
+- [Followers that compute nothing](coalitions.md), partly superseded by [protocol-2](protocol-2.md)
 - [Requests to one's own members](self-dealing.md)
-- [Who pays for a false digest](digest-disputes.md)
+- [Who pays for a false digest](digest-disputes.md), partly superseded by [protocol-2](protocol-2.md)
 - [Evidence of tens of megabytes](large-evidence.md)
 - [A replica's memory, cores and disk](replica-resources.md)
+- [Old checks, and the members that wait for them](old-checks.md)
 - [A new co-op under load refused requests](cold-start.md)
 
 ## The ledger and the store
 
 - [The ledger as per-gateway logs and a checkpoint](ledger-logs-and-checkpoints.md), partly superseded by [ledger-format-4](ledger-format-4.md)
-- [Group commit and allowances](ledger-allowances.md)
+- [Group commit and allowances](ledger-allowances.md), partly superseded by [ledger-pools](ledger-pools.md)
 - [Ledger format 2](ledger-format-2.md), partly superseded by [ledger-format-4](ledger-format-4.md)
 - [Ledger format 4, and a settler that writes only what changed](ledger-format-4.md)
 - [Pools, and fewer records](ledger-pools.md)
@@ -113,7 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The swarm's scheduler](swarm-scheduler.md)
 - [Bulk transport and the cost of a byte](swarm-transport.md)
 - [Thousands of members dialling at once](connection-storms.md)
-- [Parameters of the swarm, placement and the store client](control-plane-and-swarm-parameters.md)
+- [Parameters of the swarm, placement and the store client](control-plane-and-swarm-parameters.md), partly superseded by [partitions](partitions.md)
 - [How a node learns the revocations that it lacks](revocation-sync.md)
 - [Rotating the authority, and HTTPS by default](rotation-and-https.md)
 - [Starting hundreds of members on one machine](launching-members.md)
@@ -127,8 +131,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Following the guides on separate hosts](operator-trial.md)
 - [Against llama.cpp RPC and Petals](peer-comparison.md)
 - [The independent promise check](promise-check.md)
-- [Measurements with chain protocol 1](protocol-1-measurements.md)
+- [Measurements with chain protocol 1](protocol-1-measurements.md), partly superseded by [protocol-2](protocol-2.md)
 - [Testing chain protocol 2 on running co-ops](protocol-2-testing.md)
 - [Limits that remain](remaining-limits.md)
-- [Running 6,000 members on separate machines](scale.md)
-- [Chat lengths on separate machines](scale-protocol-2.md)
+- [Running 6,000 members on separate machines](scale.md), partly superseded by [faults-at-scale](faults-at-scale.md)
+- [Chat lengths on separate machines](scale-protocol-2.md), partly superseded by [partitions-at-scale](partitions-at-scale.md)

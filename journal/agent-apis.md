@@ -29,6 +29,10 @@ model that reasons or calls tools was run.
 | LiteLLM 1.117 | Chat, Messages | Qwen3.5's | It returns the reasoning, and raises `ContextWindowExceededError`. |
 | lm-evaluation-harness 0.4.13 | Completions | None | Its client ran HumanEval's stop strings, and scored a prompt of 20,000 tokens in 14 s. No whole task was run. |
 
+At `e9f782d8`, after the request path had changed, the same versions ran again. All five agent clients finished a tool loop with each of five published templates: Qwen3.5's, Qwen3-Coder's, GLM-4.7's,
+Mistral Medium 3.5's and gpt-oss's. OpenAI's SDK asked for 32,000 tokens, and its second request reused 75 to 96% of its prompt. LiteLLM finished a loop through both of its APIs, and recognized the context's limit in both.
+lm-evaluation-harness ran HumanEval's stop strings and a whole multiple-choice task of three questions on SmolLM2-135M, and scored a prompt that filled a stand-in's context of 8,192.
+
 The APIs' type definitions alone would have failed in these ways:
 
 - **Codex always offers `web_search`,** with `external_web_access: false`. Refusing every hosted tool would refuse its first request. That one form is omitted
@@ -38,7 +42,7 @@ The APIs' type definitions alone would have failed in these ways:
 - **Anthropic's tool runner asks for a stored `thread` by default.** My refusal by name ended its loop. The SDK sends the whole history instead if the refusal
   has the code `thread_unsupported_request`, so each run costs one refused request.
 - **Anthropic's SDKs parse partial JSON,** so a withheld brace does not by itself mark a call as unfinished. Such a block gets no stop event.
-- **Codex sets no `max_output_tokens`.** The chat default of 2,048 would cut a file that follows some reasoning, so this route has 8,192. That is a guess, and all of it is reserved.
+- **Codex sets no `max_output_tokens`.** The chat default of 2,048 would cut a file that follows some reasoning, so this route has 8,192. That is a guess.
 
 I expected to need `encrypted_content` to get the reasoning back from Codex. It sends the item's `content` back, so none is written.
 

@@ -1,5 +1,7 @@
 # The window, probation and the auditor's gaps
 
+**Partly superseded** by [claims](claims.md).
+
 The auditor of chain protocol 2 was merged with guessed constants and no tests. Figures are from
 `python -m benchmarks.audit_policy` (8 blocks, seeds from 0) unless they say otherwise. The simulator runs the production
 policy, draw, probation, window and witness periods. It models links, disks, routing, judges and stake; replicas have no

@@ -1,5 +1,7 @@
 # The chain protocol
 
+**Partly superseded** by [protocol-2](protocol-2.md), partly superseded by [frames](frames.md).
+
 ## Tickets ride with the first step
 
 Sending each member its ticket costs 6 more wake-ups per request, and a signed ticket 6 verifications of about 90 µs. A

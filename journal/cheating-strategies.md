@@ -1,5 +1,7 @@
 # Measuring P4 against cheating strategies
 
+**Partly superseded** by [protocol-2](protocol-2.md).
+
 ## Method
 
 The co-op's own counters cannot show what it missed, so every behavior logs its jobs, and the count from the first skip
@@ -66,3 +68,10 @@ credit than its fine can abandon the rest, so the benchmark subtracts only what 
   about a real cheater. The log counts a job's full length at its start, so work cut short by a failover counts in full
   and honest members score slightly under 1 in runs with many failovers. An all-honest co-op scored exactly 1, which checks the log
   against the ledger. `accuse` scores 0.990 against its honest neighbours' 0.987: it gains nothing, and they lose more.
+
+## Other runs
+
+The worst case so far is 91 wrong answers up to the draw and 65 after it, among 459 cheaters at `0b6a6e7` with `--seed 7`. Before `1883d6b`, 33 leaders with `repeat-late=1` gained about 50 mean jobs each.
+
+At `48968b4f`, on 4 cores, `skip`, `one-layer` and `int8` ran in both modes: all 48 cheaters were convicted. `collude` in replica mode reached the run's limit of 150 s with all 6 cheaters disputed, and none past 1,799 jobs, so it decided
+nothing. None of 84,783 requests failed, and no invariant was violated.

@@ -1,5 +1,7 @@
 # Audits with one scheduler per member
 
+**Partly superseded** by [control-plane-at-scale](control-plane-at-scale.md).
+
 ## The problem
 
 With cells, 16 gateways shared each member. Each had a seventeenth of the 400-job window, so a popular model's member ran 23 streams per

@@ -1,5 +1,7 @@
 # Followers that compute nothing
 
+**Partly superseded** by [protocol-2](protocol-2.md).
+
 ## Problem
 
 A check proves that an output follows from its input, not that it was computed. If a leader sends one row at every

@@ -1,5 +1,7 @@
 # Parameters of the swarm, placement and the store client
 
+**Partly superseded** by [partitions](partitions.md).
+
 The manual was halved, and no user sets these values. They are recorded here as of commit 7b2cf2e; the code is the reference.
 
 ## Finding peers

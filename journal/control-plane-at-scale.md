@@ -108,6 +108,20 @@ There, the most unsettled batches in the first and last 6 s were 3,554 and 3,596
 So the settler stays one process, with a quarter more capacity than the target needs. Columns for the members' open batches could remove much of the 82 us, which are mostly cache misses, and would be the next step. They were not built.
 
 All three runs at 6,000/s reached my limit of 235 s before the final comparison of credit, and the first one's figures were lost. That comparison passed in all three at 8,000/s, which also changed the models' demand every 15 s.
+At 6,000/s it passed later on a virtual clock, with the same members and accounts, after 90 s of load (`cdf3cfd4`). That run in real time needs more than the 4 cores that were free.
 
 Nothing in the control plane broke: placement kept one leader, and no lease expired. Half of the 100 s until all members were admitted came after the last had its lease, so handshakes are not the only limit of a start.
 I suspect placement's 2,000 changes per round and its pause of 2 s, but did not measure that. A restart of the coordinators was not run at this size.
+
+## Doubling the gateways
+
+Each figure is one run at about `cdf3cfd4`. The ledger's traffic hardly depends on the gateways, and the rest is a constant per gateway once its ring has eight others to watch.
+
+| | Gateways | Before | Doubled |
+|---|---|---|---|
+| `ledger_traffic` at 2,000 requests/s, on a virtual clock: MB/s that etcd would send to clients | 64 and 128 | 9.9 | 9.6 |
+| The same: MB/s of records | | 2.2 | 2.0 |
+| `control_plane --members 600 --phases steady`, without requests, on 4 cores: MB/s that etcd sent | 8 and 16 | 0.38 | 0.44 |
+| The same: kB/s that gateways received | | 58 | 122 |
+
+The last row is 2.1 times as large, because each of 8 gateways has only seven heads to poll. The watches of placement's changes under load were not measured at two sizes.

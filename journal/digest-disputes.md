@@ -1,5 +1,7 @@
 # Who pays for a false digest
 
+**Partly superseded** by [protocol-2](protocol-2.md).
+
 ## Problem
 
 When the two ends of a direct edge signed different digests, both jobs were unpaid and both members supervised. On a

@@ -26,9 +26,23 @@ The manifests of the seven generated families of `tests/model/checkpoints.py`, p
   `gpt-4o`, `glm4` or `tekken` in a GGUF file was available.
 - With mistral-common's `tekken_240911.json` relabelled as version 11, 300 random conversations with tools had mistral-common's tokens.
 
+## Dividing the layers
+
+Qwen3-30B-A3B's eight blocks get 6, 7, 7, 7, 7, 6, 6 and 2 layers. That looks uneven, but its output head takes as long as 5.5 layers, and is only half as large as one.
+
+| Layers | The largest block's share of the bytes | The slowest block's share of the time |
+|---|---|---|
+| 7, 7, 7, 7, 7, 6, 6, 1, by time alone | 15.3% | 13.1% |
+| **6, 7, 7, 7, 7, 6, 6, 2** | 14.3% | 14.0% |
+| 6, 7, 7, 7, 6, 6, 6, 3 | 14.3% | 15.8% |
+| 6 each | 13.3% | 21.5% |
+
+An exhaustive search found no division with a smaller maximum of the two shares, for 4 to 8 blocks of nine published configurations. Those were Qwen3-30B-A3B, also in FP8, Qwen3-Next, two sizes each of Qwen3.5 and gpt-oss,
+GLM-4.5-Air and Llama 3.3 70B. Time is counted in multiplications, not measured.
+
 ## Honest members
 
-`benchmarks.tolerance.honest` at `d25bb0b8`, with the options in [the manual](../docs/tolerance.md), and nine members per input. The models come from
+`benchmarks.tolerance.honest` at `d25bb0b8`, with the options of the [manual's](../docs/tolerance.md) other mixtures of experts, and nine members per input. The models come from
 `tests.model.checkpoints.write_standin_like`, and have one layer of experts per block. The run cached the reference's widened weights, which changes no result.
 
 | | Comparisons | Convicted | Unverified: `zero_update`; `amplification`; others | Largest natural score |
@@ -36,7 +50,12 @@ The manifests of the seven generated families of `tests/model/checkpoints.py`, p
 | gpt-oss | 1,031,427 | 0 | 1,208; 0; 0 | 1.1e-4 |
 | GLM | 1,031,427 | 0 | 3,240; 1,565; 0 | 8.3e-5 |
 
-In 30,051 comparisons of each, the router had an exact tie at every position. No input needed more than one noisy run. The directed searches of
+Mistral Small 3 ran at `de4456cf`, with eleven members per input and `--seed-count 3`. Its model is a multimodal checkpoint whose heads are wider than its state. None of 1,031,514 comparisons convicted; 3,015 were
+unverified, all of `zero_update`.
+
+After the kernels took over the routing digests, GLM had 206,404 more comparisons at `f25e2e41`, without a conviction.
+
+In 30,051 comparisons each of gpt-oss and GLM, the router had an exact tie at every position. No input needed more than one noisy run. The directed searches of
 [framing-searches.md](framing-searches.md) are written for Llama, and were not repeated against sinks or clamps.
 
 `benchmarks.tolerance.experts FAMILY --request-count 10` at `c279d741`, with 4 layers per block and 1,366 positions:
@@ -114,6 +133,52 @@ What is left is arithmetic: float32 needs at least one decoding instruction and 
 three or four bytes would need about half the instructions. They were not built, because their error is relative to a group's largest activation, which neither the contract nor the judge's noise covers.
 
 `benchmarks.kernels` gave all streams the same token, which would have sent them to the same experts. Each now has its own.
+
+### Where one stream's time goes
+
+At `de4456cf`, on three Zen 4 threads with 6 layers of Qwen's shape, each task recorded its thread and the processor's clock. Those cores read one token's 200 MB in 5.0 ms just afterwards.
+
+| Part of a step of 7.45 ms | ms |
+|---|---|
+| Tasks, per thread. All but 0.1 are products. | 5.87 |
+| Threads waiting for each other, in 108 operations | 0.5 |
+| The routing digests, in NumPy | 0.28 |
+| The benchmark's output head, of 2 MB | 0.27 |
+| Its random token, and the embedding | 0.15 |
+| Other Python, and waking the threads | 0.4 |
+
+The first guess was a defect in waking the threads, because one often started 4 ms late. The trace showed two threads on one core, and another program on the third. So the benchmark now ran with `nice -n -15`.
+
+| Change, in processes that took turns | Time for one stream | For 16 | |
+|---|---|---|---|
+| The kernels hash the choices, and Python extends the digests as integers | 0.96, 0.98, 0.99, 0.99, 0.98, 1.01 | 0.97, 0.97, 1.00 | Kept. |
+| Half of the codes are masked into a mantissa | 0.99, 1.00, 0.98 | 0.99, 0.99, 0.97 | `experiments/kernels/mantissa-decoding.patch` |
+| That, with `vpermw` to save two shifts | 0.98, 1.02, 1.01 | 1.02, 1.03, 0.99 | Dropped. |
+| Up to four rows prefetch into the L1 cache | | 1.01, 1.00, 1.00 | Dropped. |
+| 16 rows decode each chunk three times instead of widening it | | 1.02, 0.95, 1.02 | Dropped. |
+| That, the mantissa, and prefetches into both caches | 0.96, 0.98, 1.02 | 0.99, 0.98, 0.97 | Dropped. |
+
+A C version of the tile bounds what fewer instructions could gain. Cells are GB/s per core, as medians of 101 interleaved rounds:
+
+| | From the L2 cache | From memory, one core | Three cores |
+|---|---|---|---|
+| Only reading | 72 | 19.4 | 14.3 |
+| The tile | 15.5 | 12.9 | 12.3 |
+| Half of its instructions, and so a wrong result | 27.5 | 16.8 | 13.9 |
+| Integer dot products on four bytes per activation, in another run, where the tile had 14.4 and 9.8 | 25 | 13.9 | 9.9 |
+
+So no decoding can gain over 16% on three cores, and the integer one gained nothing. To meet the target, the tile's 1.16 times the limit would leave 0.7 ms for everything else, which takes 1.4.
+
+The benchmark used to divide the median step by the fastest of six reads that followed it. Those reads took 3.5 to 6.1 ms within one minute on this host, so that favoured the limit. It now alternates steps and reads 21 times,
+and takes the median of the best pattern. The kernels explain only 2% of the difference from the earlier 1.6 to 1.8; the rest is this method, the priority and the host. At `f25e2e41`, with priority and a host load of 30, as shardex / llama.cpp:
+
+| Shape | 1 stream | Its limit | 16 streams | Prompt of 512 |
+|---|---|---|---|---|
+| Qwen3-30B-A3B | 147 / 136, 146 / 139, 140 / 127, 147 / 123, 133 / 161 | 175, 209, 163, 214, 218 | 277 / 198, 273 / 219, 256 / 200, 272 / 203, 255 / 208 | 378 / 276, 445 / 284, 422 / 271, 436 / 264, 396 / 279 |
+| gpt-oss-20b | 64 / 54, 74 / 46, 74 / 46 | 71, 97, 100 | 109 / 72, 141 / 69, 140 / 75 | 223 / 97, 209 / 94, 203 / 93 |
+
+llama.cpp's single stream is nearly twice as fast here as at `e6103953`, and shardex's is the same. Probably other programs took its cores then, which stalls its barriers. So Qwen's 16 streams, which we had reported
+at 1.6 times llama.cpp's rate, miss their target on undisturbed cores. Of their 10 ms per layer, the experts take 7.3, at 10 GB/s per core, and the attention's products 2.4, at 85 GFLOP/s.
 
 ### A whole model
 

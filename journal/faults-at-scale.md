@@ -54,11 +54,11 @@ A stream counts at its arrival and lasts about 50 s, so a fault also shows in th
   Recomputing only the lost block of a small model, and repairing chains faster, [are not built](member-loss.md).
 - **The slow machine** fenced its gateways 14 times in the first run, and none in the second, after [their store client got a thread](bugs/slow-gateways-are-fenced.md).
 - **The second run is 1 to 3% late between its faults,** with almost no refusals, and that is not explained. One gateway machine lost 48% of its time to other tenants, and one load machine missed 0.9 points more than the others.
-  The 59 s check came in its first minute, when a running gateway was adopted; I did not establish that this was the cause. 263 streams ended in the client's timeout.
+  The 59 s check came in its first minute, [when the replicas were saturated](old-checks.md). 263 streams ended in the client's timeout, nearly all because [their steps waited](frame-spacing.md#a-delayed-event-loop) on that gateway machine.
 
 ### The histories
 
-The first run had 1,287,411 requests. P1 to P4 and every balance held, and none of 252 million received tokens was unpaid. One resumed request paid one position twice. That predates a fix to continuations, and its cause was not established.
+The first run had 1,287,411 requests. P1 to P4 and every balance held, and none of 252 million received tokens was unpaid. One resumed request [paid one position twice](bugs/two-continuations-pay-one-position.md).
 In the second run every checker held, for 965,947 requests and 12,035 checked answers. Each convicted 59 of 60 cheaters, within 1,260 jobs, and no honest member; the last cheater had run under 800 jobs.
 
 ### A site is lost

@@ -63,4 +63,7 @@ failed attempt's successor is routed as a retry, and the age of a demand report.
 ## The long answer of the families' test
 
 `test_family_matches_transformers_with_drafts_a_prefix_and_a_failover[gpt_oss]` failed once, with a token 0.034 below the best logit. Its wait for a rejected draft had begun to change the prompt, so timing selected
-the answer of 400 tokens. The likely cause is a near tie between experts in one such answer, which was not confirmed. The long answer has its earlier, fixed prompt again, and passed three times for each family.
+the answer of 400 tokens. The long answer has its earlier, fixed prompt again, and passed three times for each family.
+
+The cause is a near tie between experts. In one process, without drafts or a failover, 16 of 120 such prompts failed the same comparison, by 0.017 to 1.9. In 12, a router's last chosen and first rejected logits
+differed by under 1e-4 at the first wrong token, where the median is 0.025. The other four had such a tie at most 28 positions earlier.

@@ -46,3 +46,25 @@ A budget that counts the waits for a core would add frames in an overload.
 
 Real processes were inconclusive. On seven cores that other programs shared, a chain of 8 blocks with 140 to 195 streams took 0.26 to 0.29 s per token in two runs, against 0.29 to 0.35 s in one before the change.
 An earlier pair of runs had the opposite order, with twice the waits for a core in the later one.
+
+## A delayed event loop
+
+In the [second run at full size](faults-at-scale.md), 263 streams ended in the client's timeout. Nearly all had their scheduler on the machine that lost half of its time to other tenants. One route there took 0.49 to 0.55 s per token for 130 s,
+while its first tokens took 0.4 s and it refused nothing. So the steps waited at the scheduler, and not in the chain.
+
+Each gap counted from when the last frame had left, so each of a route's frames added one delay of the event loop to every token. Slower tokens mean more streams, and so more frames.
+
+The simulator showed the same once its frame timers were late by an exponential time. These runs have one chain, 40 ms round trips and 10 `full` requests/s for 100 s, and one seed. Without the delay, no option changes anything.
+
+| s per token | 6 blocks, 20 ms late | 40 ms | 8 blocks, 20 ms | 40 ms | Of about 1,000, late |
+|---|---|---|---|---|---|
+| Before | 0.247 | 0.341 | 0.312 | 0.448 | 670 |
+| A late frame takes the budget of the time that it lost | 0.266 | 0.349 | 0.348 | 0.416 | 556 |
+| The same, for lateness beyond one gap | 0.256 | 0.331 | 0.318 | 0.400 | 225 |
+| **The gap counts from when the frame was due** | **0.233** | **0.296** | **0.285** | **0.359** | **0** |
+| The last two together | 0.240 | 0.325 | 0.312 | 0.376 | 0 |
+
+I expected larger frames to help. But a frame's rows pass the members one after another, so it takes longer than it saves.
+
+A route's latency counts from when a step is sent, so neither admission nor the front ends' weights saw that wait. Both now add it. Without a delay, it is under 3 ms. In the last column it refused 169 requests, which would try
+another scheduler, where 0.36 s per token left almost no slack; in the others it refused at most 2.

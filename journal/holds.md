@@ -30,6 +30,24 @@ a continuation's earlier tokens were dropped, because they precede `StreamStarte
 
 The simulation did not find the mutant that omits the wait for a fenced front end: a second front end nearly always writes more than the first. A directed test covers it.
 
+## Interrupted streams
+
+At full size, 10 streams in two runs got `hold_not_found` after a few tokens, and [one position was paid twice](bugs/two-continuations-pay-one-position.md). The clients had left a front end that stalled, probably just after it had given up a silent scheduler.
+That close released the hold, and the continuation had not started yet. [An expired lease](bugs/lease-expiry-ends-hold.md) released it too.
+
+| Option | Why it lost, or won |
+|---|---|
+| Replay the whole log, and let the continuation charge for the unpaid tokens | A client could read them and leave before it starts. |
+| Cut the log at the paid position | The hold has only the last token's digests. The next front end's checkpoint would be false, and its close would accuse honest members. |
+| **Turn the hold into a continuation that was refused** | It has the paid tokens and no attempt, so the next front end has nothing to close, and takes the path that it already had. |
+
+Such a hold serves one front end, because each continuation is unpaid work. For the same reason a refused continuation leaves a hold only where it replaced one. None is left if a front end that was given up may have written more, since that one could still pay for those tokens.
+
+Reading this path found two more causes of failed streams. An attachment that failed after its status line sent an error event, and now closes the connection, so the client tries again. A continuation that was refused after a front end had attached to it ended the stream, and is now opened again.
+
+An overloaded quarter then ended 3 of 9,177 interrupted streams with an error event. Each client had left a slow front end about a second after it sent its request there, and had attached elsewhere. The abandoned attachment presumably arrived later, and fenced the live one.
+Attachments cannot be ordered without trusting the client, so a fenced front end now closes its connection, and a client that is still there attaches again.
+
 ## Measurements
 
 `python -m benchmarks.holds`: 1,000 streams of 1,155 + 211 tokens, a token every 0.13 s, four gateways in one process without members or a ledger, and the load generator in another. They had 3 vCPUs

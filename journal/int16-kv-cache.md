@@ -63,7 +63,25 @@ float16 weights passed on `tiny`, where they score 3e-4 to 6e-4. So the floor is
 
 ## What it costs in detection
 
-[Tolerance](../docs/tolerance.md#the-smallest-cheat-that-is-caught) has the table. 12-bit weights convicted in 91 to 100% of jobs, and now mostly pass. The smallest scaling of an update that convicts rose
+These are the shares of judged jobs that convict, with an int16 cache at `bd1c483`, and then with a float32 cache before `7ead1aa`. [Tolerance](../docs/tolerance.md#the-smallest-cheat-that-is-caught) has today's.
+
+| Cheat | `tiny`, 2 to 27 tokens | One token | SmolLM2-135M, 2 to 27 | One token |
+|---|---|---|---|---|
+| Skip the layer, its attention or its MLP | 100% / 100% | 100% / 100% | 100% / 100% | 100% / 100% |
+| Skip the weakest MLP neuron | 98% / 100% | 95% / 96% | 94% / 100% | 44% / 50% |
+| 8-bit MLP weights | 100% / 100% | 100% / 100% | 97% / 100% | 25% / 50% |
+| 12-bit | 1% / 100% | 1% / 97% | 22% / 91% | 25% / 25% |
+| 16-bit | 0% / 0% | 0% / 0% | 0% / 0% | 0% / 0% |
+| An 8-bit KV cache | 100% | 100% | 100% | 75% |
+| A bfloat16 one | 100% | 100% | 100% | 25% |
+| A float16 one | 0% | 0% | 0% | 0% |
+| One update scaled by 1.01 | 100% | 100% | 97% | 100% |
+| By 1.003 | 100% | 100% | 56% | 100% |
+| By 1.001 | 89% | 100% | 6% | 25% |
+| By 1.0003 | 0% / 100% | 0% / 100% | 0% / 97% | 0% / 75% |
+| By 1.0001 | 0% / 0% | 0% / 0% | 0% / 0% | 0% / 0% |
+
+12-bit weights convicted in 91 to 100% of jobs, and now mostly pass. The smallest scaling of an update that convicts rose
 from 1.0003 to between 1.001 and 1.01.
 
 **A float16 cache is not convicted,** although that was a target. `python -m benchmarks.tolerance.float16_cache MODEL_DIRECTORY` gives these scores over their tolerances,
@@ -84,6 +102,8 @@ A later check tried two more ways, on 24 natural jobs each of `tiny` and SmolLM2
 |---|---|
 | A fixed limit on natural jobs | Honest scores reach 2e-6 and 2.4e-5, and float16's start at 1.1e-4, so it would separate these. But a neighbour chooses the input, and honest natural jobs have scored up to 8.2e-4. |
 | Convict an output that matches a replay with a float16 cache | A cheater multiplies by 1.37 before it rounds. It is then 1.4e-4 to 8.5e-4 from that replay, which is further than float16 is from the contract. |
+
+The first table repeated at `de4456cf`, within 0.01 in every cell.
 
 What remains is routing. The cheat scored above half of the floor in 24 and 11 of those jobs, and an honest member in none, so its checks cost it work.
 

@@ -97,6 +97,35 @@ A variant of the simulation had 8 blocks, 33 requests/s, 3 ms more of every wait
 Two further changes have no measured gain. A surge's first report of demand has its latest second, and no longer the mean of two. And behind a backlog, the first token and the steps share a margin, because a
 flooded chain of 8 blocks took 0.37 s per step of an allowed 0.38. With a limit of 1.6 instead of the present 1.7, that margin raised the simulated refusals from about 6% to 8%.
 
+## More standby chains, and earlier rounds
+
+In both runs at full size, the 15 gateways of a new leader used 0.55 to 0.8 cores, and refused mostly for a route's deadline. So the chains were the limit. With one extra block per member, a long model's standby chain
+often lacked a block, and shared that holder with the chain that it should relieve. Blocks now have [two standbys](chain-repair.md).
+
+The options were `surge --duration-s 24 --stolen-share 0.08 --token-s 0.00004 --max-prompt-stretch 3 --kernel-s 0.26 --block-count 8 --surge-rate 33`. No request was late.
+
+| Refused, % of all requests | Seeds 0 to 7 | 10 to 27 |
+|---|---|---|
+| 0.87 standbys per block | 2.97 | 4.90 |
+| Two standbys, of which one forms a chain | 1.40 | 1.46 |
+| **A second chain, once the first two each have a prompt load of 0.2** | 0.71 | 0.42 |
+| The second from a load of 0.15 | 0.33 | 0.41 |
+| Both from the same moment | | 0.31 |
+
+The last two open routes that a smaller surge does not need. In the overload, one chain of standbys had 33.8% on time and 0.39% late, and two had 33.6% and 0.46%, on 12 seeds. With 0.15, 4.4% were late on six seeds.
+
+Placement plans a large co-op every 2 s, and now also once a model's average demand has doubled. `python -m benchmarks.control_plane --members 2400 --gateways 16 --models 16 --phases demand` ran the real services with simulated members
+on six cores. Each row is the mean of ten changes of leader in one run.
+
+| New holders that front ends see after | 2 s | 3 s | 4 s | 5 s | 6 s | 8 s |
+|---|---|---|---|---|---|---|
+| Regular rounds | 14 | 67 | 91 | 105 | 130 | 185 |
+| Early rounds | 45 | 62 | 108 | 138 | 145 | 208 |
+
+That is about half a second, and two shorter pairs of runs, which counted chains, showed no clear gain after the first 3 s. My first rule compared the latest report instead of the average. It could start a round that moved nobody, and postpone the next.
+
+Whole chains of standbys at gateways that do not run the model would also spread a surge over more gateways. They are not built, because front ends would have to learn of them and of the surge.
+
 ## Wrong guesses
 
 - **The send window of 48 KiB throttles the holders.** A frame's time on their links rose only from 21 to 28 ms. It does matter on new links.

@@ -1,5 +1,7 @@
 # Group commit and allowances
 
+**Partly superseded** by [ledger-pools](ledger-pools.md).
+
 The commit interval now depends on the number of gateways; see [ledger-format-4.md](ledger-format-4.md). Many gateways share [pools](ledger-pools.md).
 
 All runs: `python -m benchmarks.ledger --store etcd`, 6,000 members, three etcd nodes and every client on 2 cores that

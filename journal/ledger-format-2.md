@@ -1,5 +1,7 @@
 # Ledger format 2
 
+**Partly superseded** by [ledger-format-4](ledger-format-4.md).
+
 **Commits across a fence.** Format 1 failed a fenced gateway's queue, although its last transaction could have been applied,
 so requesters paid for a 503. A head now lists the last sequence of its 16 latest incarnations. The fenced writer reads from
 it whether the batch was applied, and reserves again for the other records.

@@ -114,5 +114,5 @@ Only fencing it, so that another gateway adopts its checks, could shorten that.
   and so should more chains, or letting streams with a long lead wait for the checks.
 - With no standby at all, and 3 requests/s per chain, two seeds had 96.8% on time. About a fifth of the holders have none.
 - During the burst, gateways logged 77 verdict timeouts, and replicas judged about a fifth more jobs than checks ended.
-- A `tiny` stream still recomputes every block. That made few streams late in the simulation while cores were plentiful. With them 50% busy, 94.5% were on time, and with 68% only half.
-  Resuming would pass about 0.7 MB per stream through its gateway in 22 calls, and gateways are what a mass failover saturates, so it was not tried.
+- A `tiny` stream still recomputed every block. That made few streams late in the simulation while cores were plentiful. With them 50% busy, 94.5% were on time, and with 68% only half.
+  Resuming would pass about 0.7 MB per stream through its gateway in 22 calls, and gateways are what a mass failover saturates, so it was [built only later](resumed-failover.md#small-models).

@@ -196,3 +196,22 @@ free a 272-byte row.
 
 After the third run the members fell to 20.6 each, below their initial size, so they had not leaked. Four times the sum for `full:160:600` is 48.7 GiB, or about 47 GiB with
 the store and the coordinators counted once. So these runs do not show that 750 members stay within 48 GiB at that overload.
+
+## At full size
+
+In [two runs with faults](faults-at-scale.md), gateways grew by 7 and 10% between the last two quarters, replicas by 37 and 17%, and the store by 7 and 9%. The last quarter has the loss of a tenth of the members.
+
+| Role | Mean MiB in the first run | Cause | Change |
+|---|---|---|---|
+| Gateway | 360 at 10 s, 510 at 230 s, 550 at 470 s | uvloop gives each HTTPS connection a read buffer of 256 KiB, of which a request touches a few pages. As connections were replaced, their buffers took the place of freed edges on the heap, and stayed resident. | A gateway maps allocations of that size. |
+| Gateway, in a later build | 280 to 495 in 170 s, on an eighth | A resumable request kept its attempt, which refers to the request. That cycle held 110 kB, and a busy gateway collects garbage only once it has doubled. | The request drops its attempt. |
+| Replica | 300, then 500 during the burst, then 410 | A queued check held its tensors twice. Every model could get a thread with a workspace, and each block kept 4 MiB of free KV pages. | [Few threads](old-checks.md#the-order-at-a-replica); idle blocks release their pages; a call drops its message once it is decoded, which halves a queued check. None was measured under load by itself. |
+| Store | 620 at 70 s, 750 at 290 s, 870 from 390 s | Not established. The step coincides with its slow machine, and the payer index was still filling. | None. |
+
+An HTTPS server with a gateway's heap settings, 1,000 connections and a temporary buffer per request took 335 MiB in each of three runs, and 99 to 100 MiB with mapped buffers. After 2,000 replacements, it took 335 against 114 to 122.
+Edges are mapped too. A real gateway at 3 `full` requests/s had 217 page faults per request instead of 32, and used 74.0 CPU ms instead of 73.7, in one pair of runs.
+
+With both changes to gateways (`6dda10a9`, an eighth, one run), they went from 263 to 276 MiB in 100 s without a fault, and to 300 after the members' loss. Replicas were level at 410 to 450, held 620 for 30 s of that burst, and returned to 440.
+That build still kept both copies of a queued check. With one, a run with that fault in its last quarter will probably still be near 5% at the replicas. A probe of local gateways through failovers found no other garbage than closed connections.
+
+Gateways could leave a burst's edges at the members until a replica is free. A fixed number of checks per gateway would do that, but would also make an adopter's checks wait for one another. It was not built.

@@ -1,5 +1,7 @@
 # The block's kernels
 
+**Partly superseded** by [compiled-kernels](compiled-kernels.md).
+
 All figures are from one core of a 32-core AMD EPYC VM that was running other benchmarks. Repeats differ by up to 1.5x,
 so variants ran at the same time on different cores, and cold figures are also given as a ratio to the bare products
 timed in the same run. "AVX-512" means OpenBLAS's own choice of kernels, and "Haswell" its AVX2 kernels.

@@ -78,3 +78,17 @@ if the request still runs 2 s later. Fetching at once would add to the CPU peak 
 
 A first version logged abandoned jobs in `except TimeoutError`, and the line never appeared: in a task that was already
 cancelled, `asyncio.timeout` of Python 3.11.2 raises `CancelledError`.
+
+## The upgrade from 066d9f5
+
+The changelog's steps were followed with installed packages, on three addresses of one network namespace and two cores. The co-op that 066d9f5 made had etcd, two
+cells, HTTPS, SmolLM2-135M and eight members with pending credit. It had no open check or dispute; `tests/upgrade` covers those. This was one model-run trial, at `51606e73`.
+
+| Step | Result |
+|---|---|
+| The upgrade | The store served after 3 s, the services after 16 s more, and the first request after another 28 s. Its greedy answer and its price were unchanged, and every balance differed only by that request. |
+| Old keys | The API keys, a member's claimed key and the old `api-authority.pem` still worked. |
+| Afterwards | The volunteer guide, both rotations, and a restore of the backup that 066d9f5 wrote all worked as written. |
+| `shardex up --cells 2` | It resumed with two gateways, the same balance and the same answer. |
+
+No step failed, but one named no command, and the table of breaks mixed 16 rows for 066d9f5 with those for earlier commits. The changelog now separates them.

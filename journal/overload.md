@@ -1,5 +1,7 @@
 # Keeping the peak under a 3x overload
 
+**Partly superseded** by [cost-model](cost-model.md).
+
 ## Problem
 
 At three times the peak for 30 s, 76 to 86% of the peak stayed on time, against a target of 90%. Members cost up to 0.8 ms

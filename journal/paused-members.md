@@ -1,5 +1,7 @@
 # A tenth of the members paused at 80% of the peak
 
+**Partly superseded** by [cost-model](cost-model.md).
+
 ## Problem
 
 Three of seven such phases kept only 95% on time, against a target of 99%. Killing a tenth kept over 99%.

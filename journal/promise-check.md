@@ -438,3 +438,36 @@ The new scenarios were not run against deliberately broken builds. Three of them
 | `lost-gateway`, screen fees and exhausted accounts | Stricter. |
 
 `compound-faults` had also excused a resuming client's failure after any two outages. One of them must now be of its scheduler.
+
+## Resumptions of small models
+
+No scenario had many resumptions, because most prompts had under 64 tokens. A model that wrote none of the product added `resumptions`, with and without cheaters. It has two gateways, 20 honest members of one `tiny` model,
+prompts of 300 to 1,500 tokens, and 60 faults of members. Its six runs had 2,623 resumed attempts: 1,002 resumed a resumed attempt, and 566 had a cheater in their route. Every answer without a skipping member was right,
+every position was paid once, and no honest member was convicted or lost credit. In one run the answers with a skipping member were compared too. Nine were wrong, five of them from a stale cache, and all nine were tainted.
+
+| Severity | Finding | Measured | State |
+|---|---|---|---|
+| High | An earlier front end's delay had expired during the first of two losses of a scheduler, so [its close won](bugs/two-front-ends-close.md). | 104 positions of one stream unpaid | Fixed, 6965b7e7 |
+| Medium | A non-streamed request's work counted as waiting. After 10 s it got 503 if its scheduler lost a block's last holder, and no other scheduler was tried. | 26 of 338 requests failed, 25 of them after 10 s | Fixed, 0505acc9 |
+| Medium | A stream that lost a block's last holder between its status and its first token was not continued. | 4 of 428 failed, at no charge | Fixed, 8b5dec6a |
+| Low | A non-streamed request is repeated only within 10 s of its first failure, so it does not survive a second one. | 9 requests, at no charge | A limit of `dispatch.py` |
+| Low | A new request got 503 while one scheduler lacked a holder and the other seemed complete. | 3 requests, on overloaded cores | The cause is not known. An empty retry budget or unresponsive members would explain it. |
+
+Up to four co-ops shared 6 cores with other programs, so the machine's load was between 15 and 180. The runs of `faults` and `takeovers` therefore say little about availability.
+
+| Scenario | Commit | Seed | Checks passed | Failures |
+|---|---|---|---|---|
+| `compound-faults` | 43a90083 | 7100 | 55 of 57 | The unpaid close. The checker's resuming client also did not retry two non-streamed requests that lost their front end after its 25 s. |
+| `compound-faults` | 7bd460a6 | 7200 | 55 of 57 | A non-streamed request lost two schedulers. An exhausted account's continuation ended with `length` after 48 tokens, as documented; the checker allows that only after 512. |
+| `sites` | 43a90083 | 7100 | 40 of 42 | Both are of too little load: one fault's streams got 429, and the cheater ran only 241 jobs. |
+| `faults` | 0505acc9 | 7100 | 33 of 34 | 190 requests got 429, all from the minute in which three more co-ops started on its cores. |
+| `takeovers` | 0505acc9 | 7100 | 37 of 41 | 96 of 162 long streams got 429, which fails three checks. One takeover took 11.0 s instead of 10. |
+| `resumptions` | 43a90083, 0505acc9, 7bd460a6 | 7101, 7102, 7200 | 18 of 19 each | The 503s and the streams above. |
+| `resumptions-with-cheaters` | 43a90083 | 7101 | 19 of 20 | 18 requests got those 503s. |
+| `resumptions-with-cheaters` | 0505acc9, 948628cb | 7102, 7300 | 20 of 20 each | |
+
+`benchmarks/cheaters.py` ran ten co-ops at 43a90083 for at most 100 s each. Eight had 400 more prompt tokens and 8 more output tokens: `force-failover`, `withhold-evidence`, `collude`, `stall`, and in both modes `break-link` and `abort=0.2`.
+`collude-persist` and `withhold-receipt` had `short` requests. None of 43,306 requests failed, and no invariant broke. 48 cheaters were convicted, the last after 1,089 jobs. The other 23 had run at most 263 from their first skip, which decides nothing.
+
+**Changed checks.** `takeovers` gave a stopping gateway 45 s to exit, but the gateway must finish streams that took longer on those cores, and a first run ended there. The 45 s now start when those streams have ended.
+`resumptions` first allowed no failure, but its faults can leave both schedulers without a holder. It now excuses a 503 if both lacked one during the request. It was not run against a deliberately broken build.

@@ -1,5 +1,7 @@
 # Measurements with chain protocol 1
 
+**Partly superseded** by [protocol-2](protocol-2.md).
+
 The figures that the manual gave before protocol 2 and the compiled kernels.
 
 ## Performance

@@ -1,5 +1,7 @@
 # Chain protocol 2
 
+**Partly superseded** by [frames](frames.md).
+
 Protocol 1 releases a token before anyone commits to it, and cannot judge a job whose tensors are missing. These are the
 choices of its replacement, and their reasons.
 

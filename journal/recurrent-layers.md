@@ -66,6 +66,18 @@ digests; the job scores about 0.17 between such members. With another seed, none
 `benchmarks.tolerance.experts qwen3_5_moe_text --request-count 5`, with 8 of 256 experts, 4 layers per block and 1,366 positions, convicted none of 20 honest jobs, of which 3 had a flip. It suspended none of 10 spans, and
 convicted all 4 jobs with one expert fewer.
 
+## GGUF files
+
+llama.cpp's converter adds 1 to the norms' gains, stores `-exp(A_log)`, and reorders Qwen3.5's value heads, also in the columns of the output projection. The reader undoes each of those. Reordering columns keeps
+Q4_0 and Q8_0 groups whole if a head is a multiple of 32 channels, as in every published model.
+
+The converter splits Qwen3-Next's fused projection in two tensors, which may then have different types. Joining them would need a second rounding, so such a file is published as Qwen3.5's family, which has them separate.
+Files that keep the fused tensor, `ssm_in`, are refused.
+
+The converter of llama-cpp-python 0.3.38 wrote a generated checkpoint of each family in float32 and Q8_0. From the float32 files, the states of 80 positions equalled the original's bit for bit. It merges two pairs of matrices
+of the dense Qwen3.5, under names that the `gguf` package 0.19 does not know yet. Qwen3.5's real vocabulary gave llama.cpp's tokens for 47 of its 50 test strings. The other three have combining accents,
+which transformers' tokenizer composes, as ours does, and llama.cpp does not. No trained model's file was available.
+
 ## Not built
 
-GGUF files of these families, a snapshot at the end of each prompt, and drafts from their prediction layers.
+A snapshot at the end of each prompt, and drafts from their prediction layers.

@@ -36,3 +36,18 @@ So the counts of routes and frames are better evidence than the times.
 The members' CPU time did not fall, so the gain is the gateways' and the streams'.
 
 On 150 members and 12 gateways with lowered thresholds, 66 streams moved within their schedulers. No request failed, and all 389 checked answers were right.
+
+## With standbys and resumption
+
+Two standbys per block allow many more routes, and each slow machine replaces one member in each of 50 chains. In [an overloaded quarter](late-requests.md#two-quarters), 405 routes became 1,280 within three minutes.
+Those with fewer than 8 streams had up to 40% of the frames. Four in ten routes differed from a larger one in a single member.
+
+The rule above ended too few, for three reasons. It charged a move for every block, although a resumed stream is computed again at one. It charged a hop 0.5 ms, where the runs' differences suggest about 1.5 ms on separate machines.
+And it needed 10 s of lead from every stream, which no stream of a slow route has. Now a stream moves to the most similar route in use, at that route's real cost, once it is 2 s ahead.
+
+| Zen 3, with faults | Routes at the start | After a slow gateway machine | After a slow member machine | Streams moved, per request |
+|---|---|---|---|---|
+| An eighth at 188 requests/s, `6dda10a9` | 165 | 181 | 232, and 204 after 40 s | 0.15 |
+| A quarter at 350 requests/s, `43a90083` | 333 | | 487, and 456 after 40 s; a gateway machine was lost too | about 0.2 |
+
+The overloaded quarter ran on other machines, so this is no measure of the change's own gain. The price is a pause of up to a second or so in a fifth of the streams, and the checks of their second attempts.

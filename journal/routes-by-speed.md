@@ -1,5 +1,7 @@
 # Routes by measured speed
 
+**Partly superseded** by [lasting-chains](lasting-chains.md).
+
 A route took the holders at one fraction of each block's ring, whatever their speed. One slow or distant member sets the pace
 of a whole stream, and with 8 blocks nearly every route has one.
 

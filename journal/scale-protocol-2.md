@@ -1,5 +1,7 @@
 # Chat lengths on separate machines
 
+**Partly superseded** by [partitions-at-scale](partitions-at-scale.md).
+
 The goal was 2,000 `full` requests/s on 1,200 cores, to be run only if an eighth served 250/s on about 150.
 [docs/scale.md](../docs/scale.md) has the set-up. The eighth had 57% on time at 250/s, and sustained no rate that I tried.
 

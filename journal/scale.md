@@ -1,5 +1,7 @@
 # Running 6,000 members on separate machines
 
+**Partly superseded** by [faults-at-scale](faults-at-scale.md).
+
 The problem: every earlier figure came from one machine, with at most 750 members, loopback and simulated faults.
 [docs/scale.md](../docs/scale.md) has the method and the current figures. This entry has what broke. The machines were
 virtual, with tunnelled networking, and they differed in speed; that mattered twice below.

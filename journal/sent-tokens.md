@@ -1,5 +1,7 @@
 # Charging only for what was sent
 
+**Partly superseded** by [token-messages](token-messages.md).
+
 ## Problem
 
 A stream was charged for its generated tokens, and a buffered answer as soon as it was complete. `tests/api/test_billing.py` runs the real

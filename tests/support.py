@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import inspect
 import os
+import signal
+import sqlite3
 import subprocess
 import sys
 import time
@@ -11,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
+import psutil
 import pytest
 
 from shardex.cluster.description import CLUSTER_FILE_NAME, ClusterDescription, read_cluster_file
@@ -87,3 +90,16 @@ async def publish_rosters(registry):
     await registry.refresh()
     await RosterPublisher(registry, dict).publish_changes({})
     await registry.refresh()
+
+
+def send_signal(cluster, node, signal_number):
+    """A service that is paused with SQLite's write lock would stop all others too, so a pause waits for that lock."""
+    if signal_number != signal.SIGSTOP:
+        os.kill(node.pid, signal_number)
+        return
+    uri = f"{(cluster.options.data_directory / 'store.sqlite').as_uri()}?mode=rw"
+    with contextlib.closing(sqlite3.connect(uri, timeout=30, uri=True)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        os.kill(node.pid, signal_number)
+        while psutil.Process(node.pid).status() != psutil.STATUS_STOPPED:
+            time.sleep(0.001)

@@ -5,7 +5,7 @@ import dataclasses
 import itertools
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, get_args
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ import typer
 
 from benchmarks.machines.samples import BACKLOG_GAUGES, CHECK_AGE_GAUGE, MachineSample
 from shardex.gateway.scheduler.running.first_token import Phase
+from shardex.testing.load_client import LateCause
 from shardex.testing.load_monitor import Sample, list_unsustained_reasons, summarize_memory
 from shardex.testing.load_report import LoadReport
 
@@ -28,6 +29,7 @@ CPU_STATES = {
     "other tenants": ("steal",),
     "idle": ("idle",),
 }
+LATE_CAUSES = get_args(LateCause)
 HOP_PHASES = ("link", "queued", "core_wait", "compute", "spool")
 
 Row = tuple[str, str]
@@ -82,6 +84,9 @@ def list_request_rows(reports: list[LoadReport]) -> Iterator[Row]:
     yield "Offered", f"{add_field('offered_per_s'):,.0f}/s for {reports[0].duration_s:g} s"
     yield "**On time**", f"**{add_field('on_time_per_s'):,.1f}/s, {format_share('on_time_count')}**"
     yield "Refused / late / failed", " / ".join(format_share(f"{name}_count") for name in ("refused", "late", "failed"))
+    seconds = [second for report in reports for second in report.series]
+    late_counts = sum((collections.Counter(each.late_counts) for each in seconds), collections.Counter())
+    yield "Late requests, by cause", ", ".join(f"{cause} {late_counts[cause]:,}" for cause in LATE_CAUSES)
     yield "Warm-up streams that missed", f"{add_field('warm_up_miss_count'):,} of {add_field('warm_up_count'):,}"
     yield "Tokens received / expected", f"{add_field('token_share') / len(reports):.0%}"
     yield "Wrong answers of honest chains", f"{add_field('wrong_honest_chain_count')} of {add_field('checked_count')}"
@@ -185,9 +190,13 @@ def list_growing_backlogs(gauges: dict[str, dict[int, float]]) -> Iterator[str]:
 
 
 def print_series(reports: list[LoadReport], gauges: dict[str, dict[int, float]], interval_s: int) -> None:
-    """Requests count at their scheduled arrival. A gauge is the largest value of any service during the interval."""
+    """Requests count at their scheduled arrival, but the causes of late ones at their first missed deadline.
+
+    A gauge is the largest value of any service during the interval.
+    """
     names = CHECK_AGE_GAUGE, *BACKLOG_GAUGES
-    labels = "From, s", "Offered", "On time", "Refused", "Late", "Failed", "The model with the most misses", *names
+    labels = "From, s", "Offered", "On time", "Refused", "Late", "Failed", "The model with the most misses"
+    labels += f"Became late: {' / '.join(LATE_CAUSES)}", *names
     print(f"\n| {' | '.join(labels)} |\n{'|---' * len(labels)}|")
     for start_s in range(0, len(reports[0].series), interval_s):
         seconds = [second for report in reports for second in report.series[start_s : start_s + interval_s]]
@@ -206,6 +215,7 @@ def print_series(reports: list[LoadReport], gauges: dict[str, dict[int, float]],
                 failed,
             ),
             "".join(f"{index}: {count}" for index, count in miss_counts.most_common(1)),
+            " / ".join(str(sum(each.late_counts.get(cause, 0) for each in seconds)) for cause in LATE_CAUSES),
         ]
         for name in names:
             values = [value for time_s, value in gauges[name].items() if start_s < time_s <= start_s + interval_s]

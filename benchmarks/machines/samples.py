@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import http.client
 import ssl
 import time
 import urllib.request
@@ -76,7 +77,10 @@ def fetch_metrics(node: NodeDescription) -> dict[str, float]:
         url, prefix, context = f"http://127.0.0.1:{port}/metrics", "shardex_", None
     else:
         return {}
-    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=2, context=context) as response:
+    with (
+        contextlib.suppress(OSError, http.client.HTTPException),
+        urllib.request.urlopen(url, timeout=2, context=context) as response,
+    ):
         lines = "".join(line for line in response.read().decode().splitlines(True) if line.startswith(prefix))
         samples = (each for family in text_string_to_metric_families(lines) for each in family.samples)
         return {

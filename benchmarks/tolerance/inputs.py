@@ -15,7 +15,7 @@ from benchmarks.tolerance.ties import create_tied_states
 from shardex.manifest.schema import KvDtype, WireDtype
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
-from shardex.model.execution.routing import insert_digests
+from shardex.model.expert_routing import insert_digests
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model

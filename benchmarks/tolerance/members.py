@@ -15,7 +15,7 @@ from transformers.models.llama.modeling_llama import LlamaDecoderLayer
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.execution.rope import compute_frequencies
-from shardex.model.execution.routing import Router, extend_digests
+from shardex.model.expert_routing import Router, extend_digests, hash_rows
 from shardex.model.families import FAMILIES
 from shardex.model.job import JobInput
 from shardex.model.kernels.program import MIN_SCALE
@@ -118,6 +118,7 @@ class TransformersBlock:
             intermediate_size=architecture.intermediate_size,
             num_attention_heads=architecture.head_count,
             num_key_value_heads=architecture.kv_head_count,
+            head_dim=architecture.head_size,
             rms_norm_eps=architecture.rms_norm_epsilon,
             attn_implementation=attention or ATTENTION_NAMES[block.manifest.contract.get_kv_dtype()],
         )
@@ -201,7 +202,7 @@ class TransformersFamilyBlock(TransformersBlock):
         if not self._choices:
             return digests
         choices = torch.stack([each.unflatten(0, (job_count, -1))[job_index] for each in self._choices]).numpy()
-        extend_digests(digests, input_digests, choices[:, : len(input_digests)], 0)
+        extend_digests(digests, input_digests, hash_rows(choices[:, : len(input_digests)]).T, 0)
         return digests
 
 

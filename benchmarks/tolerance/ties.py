@@ -4,7 +4,7 @@ import numpy as np
 
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
-from shardex.model.execution.routing import Router, select_largest
+from shardex.model.expert_routing import Router, select_largest
 
 _ITERATION_COUNT = 12
 

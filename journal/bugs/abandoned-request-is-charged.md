@@ -9,11 +9,10 @@
 
 **Fix.** Since d6672bb7, the project's clients reset a connection that they abandon, which discards its unsent bytes. [The API manual](../../docs/api.md#resuming) tells other clients to do so.
 
-**Remainder.** That does not cover the second way, nor a client that closes without a reset. The account pays for the prompt, and for the tokens that are written until the client's reset arrives.
-The members did that work and are paid for it, so the ledger's totals are exact.
+That did not cover the second way. So a request that has waited for over 1 s now starts only after a fresh TCP acknowledgement, which a client that has left answers with its reset.
 
-**Not tried.** A continuation starts only after `confirm_client` has seen a fresh TCP acknowledgement. A new request could do the same after a wait, but that check sends a keep-alive comment.
-Its status line would then precede admission, and a refusal could no longer be a 429 or a 503.
+I had assumed that this needs bytes of the response, whose status line would then precede admission. But lowering `TCP_KEEPIDLE` makes Linux send a keep-alive probe at once. It also works for an answer that is not streamed,
+and costs such a request one round trip. A request that starts before its client leaves is charged for what is written, as after any disconnect.
 
-**Tests.** `test_abandoned_connection_is_reset_so_that_its_unsent_request_is_dropped` in `tests/api/test_proxy.py`, and the expected failure
+**Tests.** `test_abandoned_connection_is_reset_so_that_its_unsent_request_is_dropped` in `tests/api/test_proxy.py`, and
 `test_request_that_waited_through_a_partition_costs_nothing_if_its_client_has_left` in `tests/api/test_disconnected_clients.py`.

@@ -1,6 +1,6 @@
 # Admitted requests are late under overload
 
-**Partly fixed.** Found by the [overload benchmarks](../admission.md#at-full-size): 90 to 98% of the admitted requests were on time.
+Found by the [overload benchmarks](../admission.md#at-full-size): 90 to 98% of the admitted requests were on time.
 
 **Reproduction.** On 3 cores of a busy machine, `benchmarks/inference.py mixed:25:45 --check-fraction 0.003 --
 --standin-count 7 --members 60 --gateways 1` made 11 of 475 and 9 of 369 admitted requests late.
@@ -33,8 +33,9 @@ fit the scheduler's limit whole, so an idle scheduler admits two of 8,000 tokens
 **Fix for held tokens.** A busy gateway's tick held the tokens of streams with little lead until just before their deadlines; see [a change of leader](../leader-change.md).
 With that, 160 members and two gateways on 7 cores had no late request of 248 at `--steady full:60:20`, and none of 137 at `mixed:200:20`. These are about 3 and 10 times their capacity, in one run each, with 3 failovers in all.
 
-**What remains.** An idle scheduler admits a burst worth about 3 s of one core before it has measured any delay. With under two cores per scheduler, some of that burst is late.
-A scheduler also sees none of the time that a request has spent at another gateway.
+**Fix for sudden overloads and slow steps.** Prompts on shared cores [start slowly, and streams that are ahead yield frames](../shared-cores.md).
 
-**Tests.** `test_long_prompts_of_models_that_share_cores_are_on_time_from_the_start` in `tests/gateway/test_admission.py`, and the expected failure
-`test_first_requests_of_a_sudden_overload_are_on_time_on_a_slow_core`.
+**What remains.** On 32 shared vCPUs, [0.6 to 4.4%](../../docs/performance.md#overload) of the admitted requests are still late while an overload builds up. No test reproduces that.
+
+**Tests.** In `tests/gateway/test_admission.py`: `test_long_prompts_of_models_that_share_cores_are_on_time_from_the_start`,
+`test_first_requests_of_a_sudden_overload_are_on_time_on_a_slow_core` and `test_streams_that_are_ahead_yield_to_new_ones_when_shared_cores_slow_down`.

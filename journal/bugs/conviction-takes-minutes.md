@@ -41,6 +41,18 @@ the test of linearity allows. A run misses an amplified error with a probability
 that is 17 runs, and five would need 8e-6. Commitments to every layer's output would convict in one replay, but quadruple the evidence, and sampling layers weakens P4.
 `test_conviction_after_a_prompt_recomputes_it_at_most_six_times` in `tests/audit/test_judge.py` is an expected failure.
 
+On SmolLM2, no implementation of this judge can reach 15. Four jobs of prose, of 1,155 positions on blocks of 9 layers, took these replays on one Zen 4 core at `de4456cf`:
+
+| | Measured | If noise and the tests of linearity were free |
+|---|---|---|
+| The replay | 1 | 1 |
+| The float64 reference | 3.1 to 3.4 | 2 |
+| One noisy run: 0.8 for weights, 0.5 for the test of the scores, 0.5 for attention, 0.4 for noise and the rest | 2.2 to 2.3 | 1 |
+| With 14 to 17 runs | 35 to 41 | 17 to 20 |
+
+Fifteen replays pay for four noisy runs. A run misses the threshold of [a saved attack](../framing-searches.md#a-softmax-as-a-threshold) in 17 to 19 of 1,000 seeds: its errors then pass the test of linearity, and the honest member's score is
+over 8 times the run's. Four runs all miss it for one input in eight million, and a neighbour can try that many offline. A stricter test would stop that attack, whose norms err by 0.008, but random tokens already reach 0.006.
+
 **Cost.** If the suspect is a block's only holder, the model's requests wait or get 429 until the verdict or its replacement's admission. A mixture of experts gains only from 3: its routers see every position, and each
 run may show that a choice was a tie. The seeded noise changed, so saved evidence whose score was close to its tolerance may get another verdict.
 
@@ -49,6 +61,7 @@ run may show that a choice was a tie. The seeded noise changed, so saved evidenc
 - Stopping after 8 runs of sign noise, without a test of linearity. A few signs cancel exactly in half of the runs, and a neighbour can look for an input where rounding flips a steep function.
 - Noise in only the suspect row, over a shared prefix. A search made the prefix amplify drift, and convicted 168 of 512 honest outputs in a prototype.
 - All runs in one batch, by estimate. It spreads the cost of widening the weights over the runs, which 3 removes altogether.
+- A seed from the member's signature, which a neighbour cannot search, by calculation. A bound of 1e-9 per audited job would then need about 9 runs, so 24 replays.
 - Noise that is 256 times as large, by arithmetic. It can pass over a narrow region that honest rounding hits.
 
 **Tests.** `test_member_gets_no_job_while_its_conviction_is_computed` in `tests/gateway/test_replica_status.py`. `test_suspect_is_reported_at_once_so_that_its_replacement_loads_before_the_verdict` in `tests/gateway/test_directory.py`. In `tests/audit/test_judge.py`: `test_framed_member_is_not_suspected`,

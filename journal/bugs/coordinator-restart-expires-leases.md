@@ -50,6 +50,8 @@ after losing its connections, a node accepted leases, and forged revocations, fr
 or from any key that a compromised gateway had written there. The authority now signs. Connections that sent nothing had also bypassed the listener's bounded queue,
 and one host could take every slot. With both limits, one more run of the same benchmark, all from one address and on a far busier machine, lost no lease either.
 
+At `84b0b99a`, one more run of 6,000 simulated members on 4 cores lost no lease, and all had both connections again after about 70 s. It has not run with real members on separate machines.
+
 **Limits.** A node must reconnect within 90 s. Until it has, placement does not see it, and takes a member for offline after 12 s.
 
 **Tests.** `tests/coordinator/test_restart.py` and `tests/trust/test_signed_lease.py`. The expected failure for twelve handshakes at once required that no member's second handshake precede another's first.

@@ -25,8 +25,22 @@ crash can fall between them:
 | Record, then send | Unsent tokens are paid, and each token waits for a commit of up to 100 ms. |
 | Let members claim the rest | They cannot prove delivery, so a coalition could claim work that nobody received. |
 
-So this is a limit of the design, which [the manual](../../docs/credit.md#what-a-crash-leaves-unpaid) states. The cause is gone wherever one half survives. A gateway that is both halves is unchanged since 066d9f5.
+So this is a limit of the design, which [the manual](../../docs/credit.md#what-a-crash-leaves-unpaid) states. The cause is gone wherever one half survives.
 The expected failure demanded a record before the first token is sent, and was removed.
 
 **Tests.** `test_stream_is_recorded_once_per_interval` in `tests/api/test_billing.py` and `test_tokens_that_never_arrive_cost_nothing` in `tests/api/test_lost_links.py` hold the two bounds.
 On [real processes](../site-loss.md#measurements), the loss of one gateway or one site left at most one token of a stock client's stream unpaid.
+
+**With closes,** a stream's other half pays for its tokens, and every running request is recorded only every 25 s. So a stream that has both halves in the killed gateway loses more than at 066d9f5, whose interval shrank to 1 s at an idle gateway.
+With two gateways on one machine and 5 `full` requests/s from stock clients, 4,121 of the 4,816 tokens of 40 open streams were unpaid and unchecked, where 066d9f5 left up to 32%. Giving the gateways two sites did not help, because each model had one scheduler.
+The shorter interval could return for those streams alone. That is not built, and would add up to 20 records per second at each gateway of a one-machine co-op.
+
+**The remainder's size with two gateways.** One gateway had every stock client, and was killed after 50 s of 5 `full` requests/s on 10 models of hidden size 64, with 80 members on 5 shared cores.
+At `43a90083`, 5,014 of the 14,341 tokens that its open streams had delivered were unpaid. A second run, at `7fe0df0b`, separated the streams, and overcharged none:
+
+| The killed gateway was | Streams | Without a record | Delivered tokens | Unpaid |
+|---|---|---|---|---|
+| Only the front end | 20 | 0 | 4,211 | 14 |
+| Both halves | 30 | 27 | 6,091 | 4,925 |
+
+Each model had one scheduler, so no front end could prefer another, and stock clients are not redirected.

@@ -1,10 +1,21 @@
-# `selftest` can fail an honest machine on a recurrent block
+# `selftest` could fail an honest machine on a recurrent block
 
 **Found by** a random failure of `test_quantized_family_passes_its_selftest[qwen3_5_text]`, whose drift had no seed.
 
-**Cause.** `selftest` fails a block whose score against float64 exceeds the manifest's floor. The judge does not: it raises the tolerance of a sensitive position. With drift at the contract's bound of 1e-6,
-the first block of a generated Qwen3.5 model in Q4 exceeded its floor of 2e-4 for 31 of 1,000 seeds, by at most 39%. The judge passed all of those jobs, so nobody would be convicted. Without injected drift, that block scores 1.7e-6.
+**Cause.** `selftest` failed a block whose score against float64 exceeded the manifest's floor. The judge does not: it raises the tolerance of a sensitive position. Without injected drift, the first block of
+a generated Qwen3.5 model in Q4 scores 1.7e-6, against a floor of 2e-4.
 
-**Not tried.** The score against float64 could use the judge's tolerance. The judge now stops at its float32 replay when that agrees, so it would need a way to skip it.
+**Fix.** `selftest` calls the judge's own comparison with float64 and its noisy runs, and skips only the float32 replay, which would share the machine's errors. No verdict of an audit changed.
 
-**Tests.** The expected failure is the case with seed 24 of `test_quantized_family_passes_its_selftest`. Its other `qwen3_5_text` case has seed 0, and the other families keep random drift.
+**The first fix was wrong.** The noisy runs multiplied in the machine's own kernels, so their error raised the tolerance eightfold above itself. A machine whose kernels were wrong by 30% passed with a score of 0.96, and
+would have been convicted. Its test had replaced only the replay. In a selftest the noisy runs are now in float64, and the test makes every use of the kernels differ. The table did not change.
+
+| Drift on that block | Seeds | Above the floor, which used to fail | Fail now |
+|---|---|---|---|
+| 1e-6, the contract's bound | 1,000 | 31 | 0 |
+| 1e-5 | 100 | 99 | 1 |
+| 3e-5, 1e-4 and 1e-3 | 100 each | All | All |
+
+**Cost.** On such a block, a machine with ten times the contract's drift now passes, as those jobs would pass an audit.
+
+**Tests.** The case with seed 24 of `test_quantized_family_passes_its_selftest`, and `test_selftest_fails_a_machine_whose_kernels_agree_with_themselves_but_not_with_float64`.

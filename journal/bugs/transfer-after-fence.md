@@ -72,6 +72,14 @@ still pay for a stream's actual output, but not for its next 512 tokens, loses t
 credit can be spent before the close, and a gateway that is both halves can still be paused for any time. Keeping the credit for closes and continuations is the second rejected design above, since the ledger
 cannot tell a lost gateway's reservations from its free allowance.
 
+**The conflict.** After a fence, a design can keep only two of these three. The runs above show why, since the store cannot tell a crash from a pause.
+
+| Given up | Who pays |
+|---|---|
+| An account can spend its credit within seconds of a gateway's crash | Honest requesters, at every crash. Their continuations need that very credit, so streams of nearly empty accounts would end. Any finite wait still leaves a longer pause. |
+| Members are paid for every delivered token | Honest members, for a gateway's fault. |
+| **The treasury never lends** (chosen) | The treasury, at most one reservation per stream that is open at a fence, and only if the account has spent everything and never gets credit again. |
+
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
 the two tests with `spent_elsewhere` in their names in `tests/api/test_billing.py`. The random schedules of
 `test_open_request_schedules.py` now require every account to pay exactly. The script on real processes passes: the requester pays 8,008,

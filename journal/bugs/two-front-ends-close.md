@@ -6,16 +6,24 @@
 request's seal. If that is A, its close fixes the receipts at its own position. B's close expires, so B's response also waits 120 s for that record and ends with `"jobs": null`.
 Nothing is paid twice. A paused A usually has the fence in its socket, and the `compound-faults` fault that aims at this did not reach it.
 
-**Fix.** A close of a held stream waits 5 s longer if its scheduler has written to its log since that close began, because the scheduler may then have had another front end. No close of a
-stream that ended with its scheduler waits. A close that finds another's seal returns that one's record, so no response waits for 120 s.
+**Fix.** A close of a held stream waits 5 s longer if its scheduler has written to its log since that close began, because the scheduler may then have had another front end. So does one whose client
+has disconnected. No close of a stream that ended with its scheduler waits. A close that finds another's seal returns that one's record, so no response waits for 120 s.
 
-**Remainder.** A still wins if it loses the scheduler at the same time as B does, or if B is cut off from the store for longer than that. A client that forges an old `Last-Event-ID` can
-reach that case at a site that is cut off, until that site's leases expire.
+`compound-faults` later left 104 positions of a complete stream unpaid. A had begun its 5 s while the scheduler was paused and fenced. The scheduler claimed its log again and served B, and when it was killed 24 s later, A's delay had long expired.
+Each loss of the log now starts a new delay.
+
+**Remainder.** A still wins if it learns neither of the fence nor of the client's disconnect, and loses the scheduler at the same time as B does. It also wins if B is cut off from the store for over 5 s longer than A, and may if the client has left both.
+A client that forges an old `Last-Event-ID` can reach the second case at a site that is cut off, until that site's leases expire. No history of a run has shown any of them.
+
+A cannot tell such a run from one without B, in which it must close the stream so that the jobs are checked. Once those checks have ended, the members delete their edges. B's further positions could then be paid only without a check, which P5 forbids.
+So an exact fix must make A wait for B's longest outage, or make B wait for the store before it sends a token.
 
 | Option | Why it is not built |
 |---|---|
 | B records each attachment in the store before it sends a token | That is exact, but every stream of a lost site would wait for a write while the store elects a leader. |
 | B takes the seal after A's record is durable | A's final record fixes each receipt and its draw. B's further positions would be paid without a draw. |
+| Every close of a held stream waits for the 120 s of an outage | The end of each stream that lost its scheduler would wait as long, and so would its checks. |
+| B's continuation charges for those positions | Its members do compute them, so that is sound. But it starts seconds before B learns of A's seal, and a stream that has all its tokens has none. |
 | B pays for them as a request of its own, as a continuation does | Sound, but two records would then hold one ticket, which the settler and the checks assume to be unique. |
 
-**Tests.** `test_front_end_that_its_scheduler_outlived_lets_the_next_one_close`, and the expected failure `test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoint` in `tests/gateway/test_closes.py`.
+**Tests.** `test_front_end_that_its_scheduler_outlived_lets_the_next_one_close`, `test_front_end_that_its_client_has_left_lets_the_next_one_close`, `test_front_end_lets_the_next_one_close_after_a_second_loss_of_the_scheduler`, and the expected failure `test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoint` in `tests/gateway/test_closes.py`.

@@ -9,6 +9,7 @@ import contextlib
 import dataclasses
 import os
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -259,3 +260,38 @@ async def test_writer_that_wakes_after_its_seals_expired_writes_no_earlier_reque
         await commit
     await scheduler.commit_request([create_job("member", 1)])
     assert await cooperative.get_balance() == 100 - 9 - 1
+
+
+@pytest.mark.parametrize(
+    ("is_connected", "lookup_s", "duration_s", "expected_counts"),
+    [(True, 0.01, 40, [0]), (True, 0.01, 55, range(100, 200)), (False, 0.01, 6, [100]), (False, 1.0, 40, range(2, 6))],
+    ids=["confirmation is awaited", "confirmation is lost", "fast store", "slow store"],
+)
+def test_closes_of_a_running_scheduler_search_its_log_only_as_far_as_the_store_has_room(
+    tmp_path, monkeypatch, is_connected, lookup_s, duration_s, expected_counts
+):
+    request_ids = []
+
+    async def find_unclosed_request(request_id):
+        request_ids.append(request_id)
+        await asyncio.sleep(lookup_s)
+
+    async def run_closes(cooperative):
+        scheduler, frontend = await cooperative.start_gateway("scheduler"), await cooperative.start_gateway("frontend")
+        await grant_credit(cooperative.store, "requester", 1000)
+        await scheduler.commit_request([create_job("member", 1)])
+        history = mock.Mock(find_unclosed_request=find_unclosed_request)
+        closer = closes.Closes(frontend.store, frontend.writer, history)
+        tasks, process_id = [asyncio.create_task(closer.run())], scheduler.writer.process_id
+        for _ in range(100):
+            close = closer.create_close(scheduler.writer.create_request_id(), process_id, is_connected=is_connected)
+            tasks.append(asyncio.create_task(closer.write_close(close, mock.AsyncMock())))
+        for _ in range(duration_s):
+            await asyncio.sleep(1)
+            await scheduler.commit_request([create_job("member", 1)])
+        assert not any(task.done() for task in tasks)
+        for task in tasks:
+            task.cancel()
+
+    run_simulation(run_closes, tmp_path, monkeypatch, 0, 1200)
+    assert len(request_ids) in expected_counts

@@ -138,10 +138,10 @@ class Scenario:
                     if outcome is Outcome.CONVICTED:
                         await self.cooperative.convictions.insert(MEMBER_IDS[0], "skipped work")
                     if job in gateway.open_jobs:
-                        has_remainder = outcome is Outcome.SUSPENDED and self.generator.random() < 0.7
-                        if not has_remainder:
+                        has_suspension_check = outcome is Outcome.SUSPENDED and self.generator.random() < 0.7
+                        if not has_suspension_check:
                             gateway.open_jobs.remove(job)
-                        gateway.writer.resolve(create_resolution(job, outcome), has_remainder)
+                        gateway.writer.resolve(create_resolution(job, outcome), has_suspension_check)
 
     def record_outcome(self, job, outcome):
         """Return the first outcome that was recorded for the job's check."""

@@ -1,16 +1,18 @@
 """Merging the gateways' logs."""
 
+import asyncio
 import collections
 import random
 
 import pytest
 
 from shardex.accounting import layout
-from shardex.accounting.log import MAX_BUFFERED_BATCH_COUNT, LogTruncatedError, iterate_logs
+from shardex.accounting.log import MAX_BUFFERED_BATCH_COUNT, LogTruncatedError, iterate_logs, replay_open_checks
 from shardex.accounting.revisions import stamp_value
 from shardex.ledger.batch import Batch
 from shardex.ledger.packing import StoredBatch, encode_batch
 from shardex.store.interface import Entry, Snapshot
+from tests.virtual_time import run_in_virtual_time
 
 ENCODED_BATCH = encode_batch(Batch())
 
@@ -65,3 +67,13 @@ async def test_long_logs_of_many_writers_share_reads(writer_count):
     store = LogStore(writer_count, batch_count=10 * writer_count)
     assert len([batch async for batch in iterate_logs(store, {}, store.last_sequences)]) == len(store.batches)
     assert store.read_count < len(store.batches) / 15
+
+
+@run_in_virtual_time
+async def test_replay_takes_few_iterations_of_a_busy_event_loop():
+    head = layout.Head(sequence=800, replay_sequence=1)
+    replay, iteration_count = asyncio.create_task(replay_open_checks(LogStore(1, 800), "writer-0", head)), 0
+    while not replay.done():
+        iteration_count += 1
+        await asyncio.sleep(0)
+    assert not replay.result().entries and iteration_count < 30

@@ -14,7 +14,6 @@ import pytest
 from shardex.accounting.allowances import WithdrawalPlan
 from shardex.accounting.service import create_reader
 from shardex.chain.ticket import Ticket
-from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
 from shardex.gateway.frontend import server
@@ -408,8 +407,7 @@ async def test_answer_whose_member_is_convicted_before_its_front_end_is_ready_is
     assert member.is_convicted and await read_net_credits(exchange, registry) == (5, 5)
 
 
-async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 0)
+async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(exchange, registry):
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -422,10 +420,7 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_ag
     assert await read_net_credits(exchange, registry) == (5, 5)
 
 
-async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(
-    monkeypatch, exchange, registry
-):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 0)
+async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(exchange, registry):
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -434,31 +429,6 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sen
     assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
     assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (0, 0)
-
-
-async def test_conviction_during_a_short_commit_reverses_no_charge(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 1000)
-    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
-    attempt.members.append(member)
-    async with stall_commit(exchange, registry.store, attempt):
-        member.is_convicted = True
-    assert (await exchange.read_response()).startswith(b"HTTP/1.0 200")
-    assert [job.credit for record in exchange.final_records for job in record.jobs] == [5]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="conviction-during-commit: only a commit of 2 s or more repeats the test"
-)
-async def test_answer_is_not_sent_after_a_conviction_during_a_short_commit(monkeypatch, exchange, registry):
-    monkeypatch.setattr(
-        "shardex.gateway.scheduler.running.generation.get_monotonic_s", mock.Mock(return_value=get_monotonic_s())
-    )
-    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
-    attempt.members.append(member)
-    async with stall_commit(exchange, registry.store, attempt):
-        member.is_convicted = True
-        exchange.engine.writer.reserve = mock.AsyncMock(side_effect=InsufficientCreditError("no credit for a repeat"))
-    assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
 
 
 async def test_tool_call_with_token_ids_does_not_wait_for_its_record(monkeypatch, exchange):

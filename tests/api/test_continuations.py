@@ -1,6 +1,7 @@
 """A stream whose link is lost. It continues on the next connection, as a new request at the same scheduler."""
 
 # ruff: noqa: F811
+import asyncio
 import json
 import re
 from unittest import mock
@@ -9,8 +10,10 @@ import pytest
 
 from shardex.accounting.service import create_reader
 from shardex.errors import InsufficientCreditError, NoRouteError, RevokedError, UnavailableError
-from tests.api.harness import MEMBER_ID
+from shardex.proxy.events import EventJoiner
+from tests.api.harness import API_KEYS, MEMBER_ID
 from tests.api.test_billing import (  # noqa: F401
+    BODY,
     TOKEN_COUNT,
     count_tokens,
     exchange,
@@ -18,6 +21,7 @@ from tests.api.test_billing import (  # noqa: F401
     script_tool_call,
     uses_tls,
 )
+from tests.api.test_holds import session  # noqa: F401
 from tests.api.test_lost_links import closer, fill_stream, is_remote  # noqa: F401
 from tests.support import wait_until
 
@@ -81,6 +85,26 @@ async def test_stream_whose_scheduler_has_no_holder_left_is_continued(exchange, 
     await require_payment(exchange, registry, response, 3)
 
 
+async def test_stream_that_loses_its_last_holder_before_its_first_token_is_continued(exchange, registry):
+    start_attempt, requests = exchange.engine.chains.start_attempt, []
+
+    async def refuse_failover(model, request, *arguments):
+        requests.append(request)
+        if len(requests) == 2:
+            raise NoRouteError("no member")
+        return await start_attempt(model, request, *arguments)
+
+    exchange.engine.chains.start_attempt = refuse_failover
+    attempt = await exchange.send_request(stream=True, max_tokens=3)
+    requests[0].on_started()
+    assert await asyncio.to_thread(exchange.connection.recv, 12) == b"HTTP/1.0 200"
+    attempt.end(UnavailableError("the member has failed"))
+    (await exchange.wait_for_attempt(1)).emit_tokens(3)
+    response = await exchange.read_response()
+    assert count_tokens(response) == 3 and response.endswith(b"[DONE]\n\n")
+    await require_payment(exchange, registry, response, 3)
+
+
 async def test_continuation_is_repeated_after_a_refusal(exchange, registry):
     await exchange.start_stream(max_tokens=3)
     start_attempt, refusals = exchange.engine.chains.start_attempt, [NoRouteError("no member")] * 2
@@ -95,6 +119,35 @@ async def test_continuation_is_repeated_after_a_refusal(exchange, registry):
     response = await exchange.read_response()
     assert count_tokens(response) == 3 and not refusals
     await require_payment(exchange, registry, response, 3)
+
+
+async def test_continuation_is_admitted_beyond_the_limit_of_load_once_it_is_overdue(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.OVERDUE_AFTER_S", 0.2)
+    await exchange.start_stream(max_tokens=3)
+    planner = exchange.engine.admission.planner
+    monkeypatch.setattr(planner.limit, "has_room", lambda *_: False)
+    planner._prompt_load += 100
+    attempt = await lose_link(exchange, 1)
+    assert planner.refusal_counts.total() and attempt.request.is_overdue
+    attempt.emit_tokens(2)
+    response = await exchange.read_response()
+    assert count_tokens(response) == 3
+    await require_payment(exchange, registry, response, 3)
+
+
+async def test_choice_that_was_never_admitted_does_not_become_overdue(monkeypatch, exchange, session):
+    """The client claims that choice 0 has ended, and a move makes the refusal of choice 1 an interruption."""
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.OVERDUE_AFTER_S", 0.2)
+    monkeypatch.setattr("shardex.gateway.frontend.continuation.CONTINUATION_TIMEOUT_S", 1.5)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
+    monkeypatch.setattr(exchange.engine.admission.planner.limit, "has_room", lambda *_: False)
+    monkeypatch.setattr(exchange.engine, "is_changing_owner", lambda _: True)
+    headers = {"X-Api-Key": API_KEYS["alice"], **EventJoiner().get_headers(), "Last-Event-ID": "r:a.1,0:end.1.0.0"}
+    body = BODY | {"stream": True, "n": 2}
+    async with session.post(exchange.frontend.url + "/v1/completions", json=body, headers=headers) as response:
+        content = asyncio.create_task(response.read())
+        await wait_until(lambda: exchange.attempts or content.done())
+        assert not exchange.attempts and b"no scheduler has continued the stream" in content.result()
 
 
 async def test_stream_that_no_scheduler_continues_pays_for_what_was_sent(monkeypatch, exchange, registry):

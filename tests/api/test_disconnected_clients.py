@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from shardex.errors import LeaseExpiredError
+from shardex.gateway.frontend.connections import MIN_KEEPALIVE_IDLE_S
 from shardex.proxy.events import EventJoiner
 from tests.api.test_billing import BODY, TOKEN_ID, exchange, read_net_credits, uses_tls  # noqa: F401
 from tests.api.test_holds import post_request, session  # noqa: F401
@@ -17,32 +18,47 @@ from tests.support import wait_until
 STREAM_BODY = BODY | {"stream": True, "max_tokens": 5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="abandoned-request-is-charged: it costs 1 credit")
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("has_left", [False, True])
 async def test_request_that_waited_through_a_partition_costs_nothing_if_its_client_has_left(
-    monkeypatch, exchange, registry, session
+    monkeypatch, exchange, registry, session, has_left, is_streamed
 ):
     """The client's reset is lost, so its connection stays open at the front end and acknowledges nothing."""
-    monkeypatch.setattr("shardex.gateway.frontend.streaming.read_acknowledgement_age_s", lambda _: 5.0)
+    if has_left:
+        monkeypatch.setattr("shardex.gateway.frontend.connections.read_acknowledgement_age_s", lambda _: 60.0)
+    monkeypatch.setattr("shardex.gateway.frontend.connections.CONFIRMATION_TIMEOUT_S", 0.5 if has_left else 10)
     with disconnect_gateways(exchange):
-        request = post_request(session, exchange.frontend, "/v1/completions", STREAM_BODY, EventJoiner())
-        response = asyncio.ensure_future(request)
+        body = STREAM_BODY | {"stream": is_streamed}
+        response = asyncio.ensure_future(
+            post_request(session, exchange.frontend, "/v1/completions", body, EventJoiner())
+        )
         await wait_until(lambda: exchange.frontend.api.drain._requests)
-        await asyncio.sleep(0.2)
-        if exchange.attempts or response.done():
-            pytest.fail("the request must wait until the partition ends")
+        await asyncio.sleep(MIN_KEEPALIVE_IDLE_S + 0.1)
+        assert not (exchange.attempts or response.done()), "the request must wait until the partition ends"
     await wait_until(lambda: exchange.attempts or response.done())
     for attempt in exchange.attempts:
-        attempt.emit_tokens(1)
-    (await response).close()  # The client's machine resets the connection when the first bytes arrive.
-    exchange.server.api._scheduler._holds.release_all_holds()
+        attempt.emit_tokens(5)
+    await (await response).read()
     await exchange.wait_for_paid_count()
-    assert await read_net_credits(exchange, registry) == (0, 0)
+    expected = (503, (0, 0)) if has_left else (200, (5, 5))
+    assert (response.result().status, await read_net_credits(exchange, registry)) == expected
 
 
-_LOSES_HOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="lease-expiry-ends-hold: the status is 404")
+async def test_client_that_answers_the_probe_with_a_reset_starts_nothing(monkeypatch, exchange, session, caplog):
+    probed_requests = []
+    monkeypatch.setattr("shardex.gateway.frontend.completions.MIN_KEEPALIVE_IDLE_S", 0)
+    monkeypatch.setattr(
+        "shardex.gateway.frontend.connections.read_acknowledgement_age_s",
+        lambda each: probed_requests.append(each) or 60.0,
+    )
+    request = asyncio.ensure_future(post_request(session, exchange.frontend, "/v1/completions", BODY, EventJoiner()))
+    await wait_until(lambda: probed_requests)
+    request.cancel()
+    await wait_until(lambda: not exchange.frontend.api.drain._requests)
+    assert not exchange.attempts and "request failed" not in caplog.text
 
 
-@pytest.mark.parametrize("loses_lease", [False, pytest.param(True, marks=_LOSES_HOLD)])
+@pytest.mark.parametrize("loses_lease", [False, True])
 async def test_held_stream_without_a_client_is_resumed_after_the_lease_returns(exchange, session, closer, loses_lease):
     joiner, error = EventJoiner(), LeaseExpiredError("no lease")
     request = asyncio.ensure_future(post_request(session, exchange.frontend, "/v1/completions", STREAM_BODY, joiner))

@@ -180,6 +180,16 @@ async def test_request_outwaits_a_brief_silence_of_all_members(schedulers):
     await send_request(schedulers[0])
 
 
+async def test_old_buffered_request_is_repeated_after_its_scheduler_loses_a_last_holder(monkeypatch, schedulers):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 1)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.MEMBER_STALL_TIMEOUT_S", 0)
+    scripts = [[400, NoRouteError("no member")]]
+    for each in schedulers:  # They share the list, so only the first try fails.
+        each.engine.scripts, each.engine.step_duration_s = scripts, 0.55
+    await send_request(schedulers[0])
+    assert sorted(len(each.engine.requests) for each in schedulers) == [0, 1, 1]
+
+
 async def test_heartbeat_reports_the_share_of_refused_requests(gateway, remote, packed_model):
     remote.engine.scripts = [[UnavailableError("no chain")]]
     with pytest.raises(ApiError, match="HTTP 503"):

@@ -52,6 +52,7 @@ async def gateways(registry, packed_model):
             frontend.engine.has_chain = False
             await wait_for_link(frontend, scheduler)
         yield [scheduler, *frontends]
+        scheduler.api._scheduler._holds.release_all_holds()  # A stopping gateway would wait for them.
 
 
 @pytest.fixture
@@ -181,14 +182,23 @@ async def start_stream(session, gateway, body=COMPLETION):
         yield response, joiner
 
 
+async def read_until_disconnect(response):
+    content = b""
+    with pytest.raises(aiohttp.ClientPayloadError):
+        async for received in response.content.iter_any():
+            content += received
+    return content
+
+
 async def test_attachment_fences_the_previous_front_end(gateways, session):
+    """An error event would end the stream for a client whose earlier try has attached late."""
     scheduler, first, second = gateways
     scheduler.engine.scripts = [[501, BLOCK, 502]]
     async with start_stream(session, first) as (response, joiner):
         resuming = asyncio.create_task(read_events(session, second, "/v1/completions", COMPLETION, joiner))
-        rest = await response.read()
+        rest = await read_until_disconnect(response)
     scheduler.engine.unblocked.set()
-    assert b"no longer held" in rest and b"choices" not in rest and (await resuming)[-1] == b"data: [DONE]"
+    assert b"data:" not in rest and (await resuming)[-1] == b"data: [DONE]"
     assert not first.engine.checkpoints
 
 
@@ -238,9 +248,10 @@ async def test_held_stream_is_continued_only_for_a_client_that_acknowledges(monk
         (request,) = first.api.drain._requests.values()
         assert 0.5 < read_acknowledgement_age_s(request) < 60
         if is_cut_off:
-            monkeypatch.setattr("shardex.gateway.frontend.streaming.read_acknowledgement_age_s", lambda _: 1.0)
+            monkeypatch.setattr("shardex.gateway.frontend.connections.read_acknowledgement_age_s", lambda _: 60.0)
         (await wait_for_link(first, scheduler))._channel.close()
-        assert await response.content.readany() == b": keep-alive\n\n"
+        prefix = scheduler.node.node_id[:8].encode()
+        assert await response.content.readany() == b"id: 0:1.%b.%b\n\n" % (prefix, prefix)
         await (asyncio.sleep(0.5) if is_cut_off else wait_until(lambda: len(scheduler.engine.requests) > 1))
         assert len(scheduler.engine.requests) == 2 - is_cut_off
 
@@ -378,3 +389,21 @@ async def test_stream_is_continued_if_its_front_end_is_lost_between_two_parts(
     credit = 5 * len(attempt.ticket.member_ids)
     assert len(events) == 5 and sum(job["credit"] for job in json.loads(last_event[6:])["shardex"]["jobs"]) == credit
     assert await read_net_credits(exchange, registry) == (credit, credit)
+
+
+async def test_last_tokens_that_meet_a_closed_connection_are_paid_once_they_are_replayed(gateways, session):
+    """The handler's cancellation follows the close by several iterations, in which the output may end."""
+    scheduler, first, second = gateways
+    scheduler.engine.scripts, body, joiner = [[501, BLOCK, 502]], COMPLETION | {"max_tokens": 2}, EventJoiner()
+    with mock.patch.object(scheduler.engine, "generate", wraps=scheduler.engine.generate) as generate:
+        async with post_request(session, first, "/v1/completions", body, joiner) as response:
+            while not joiner.has_events:
+                joiner.add_bytes(await response.content.readany())
+            (stream,) = first.api._links.get_link(scheduler.node.node_id).streams.values()
+            stream.sink._stream._transport = mock.Mock(is_closing=lambda: True)
+            scheduler.engine.unblocked.set()
+            await wait_until(lambda: stream._ending is not None)
+    joiner.interrupt_response()
+    assert (await read_events(session, second, "/v1/completions", body, joiner))[-1] == b"data: [DONE]"
+    await wait_until(lambda: not scheduler.api._scheduler.open_count)
+    assert generate.call_args.args[1].sent_count == 2 and len(scheduler.engine.requests) == 1

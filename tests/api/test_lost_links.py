@@ -133,8 +133,7 @@ async def test_checks_do_not_wait_for_a_silent_front_end(exchange, message_type)
     assert [job.credit for job in start_checks.call_args.args[1]] == [0]  # So a replica replaces a paid screener.
 
 
-async def test_answer_is_not_sent_after_a_conviction_that_only_the_front_end_knows(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.frontend.token_stream.STALLED_COMMIT_DURATION_S", 0)
+async def test_answer_is_not_sent_after_a_conviction_that_only_the_front_end_knows(exchange, registry):
     convicted_ids = exchange.frontend.node.trust._convicted_ids
     async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5)):
         convicted_ids.add(MEMBER_ID)

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import random
 
 import pytest
@@ -72,3 +73,17 @@ def test_burst_is_admitted_while_the_event_loop_keeps_up():
     limit.record_lag(1.0, 0.1)
     with limit.hold_request("account", is_exempt=True), pytest.raises(OverloadedError):
         limit.hold_request("account", is_exempt=False).__enter__()
+
+
+@pytest.mark.parametrize(("age_s", "lag_s", "is_refused"), [(0.0, 0.04, True), (20.0, 0.04, False), (20.0, 0.08, True)])
+def test_long_streams_allow_more_lag_than_short_requests(age_s, lag_s, is_refused):
+    limit, open_requests = FrontendLimit(), collections.deque()
+    for index in range(600):  # Ten steps a second.
+        for _ in range(3 if age_s else 100):
+            with contextlib.suppress(OverloadedError):
+                (request := limit.hold_request("account", is_exempt=False)).__enter__()
+                open_requests.append((index, request))
+        limit.record_lag(lag_s if index > 300 else 0.0, 0.1)
+        while open_requests and open_requests[0][0] <= index - 10 * age_s:
+            open_requests.popleft()[1].__exit__(None, None, None)
+    assert bool(limit.refusal_count) == is_refused

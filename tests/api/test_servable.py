@@ -10,7 +10,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.model.checkpoints.generation_config import SamplingDefaults
+from shardex.model.text.sampling_defaults import SamplingDefaults
 from shardex.registry.records import OutageCause, OutageRecord, ServiceRecord
 from shardex.shared_query import SharedQuery
 from shardex.transport.messages import NodeAddress

@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.proxy.upstream import ResumingClient
 from tests.api.harness import (
@@ -112,25 +113,45 @@ async def test_young_stream_leaves_a_silent_site_in_one_try(monkeypatch, start_s
     tokens.cancel()
 
 
-@pytest.mark.parametrize("has_moved", [False, True])
-async def test_stream_leaves_a_slow_scheduler_only_once_its_partition_has(
-    monkeypatch, registry, start_sites, has_moved
-):
-    frontend, slow = await start_sites("AB")
+async def report_lag(frontend, lagging, lag_s=1.0):
+    """Return once `frontend` has acted on a reply of every other gateway."""
+    lagging.api.loop_meter.lag_s, started_at_s, links = lag_s, get_monotonic_s(), frontend.api._links.remote_links
+    for link in links:
+        link.send_heartbeat()
+    await wait_until(lambda: all(each.replied_at_s > started_at_s and each._heartbeat_time_s is None for each in links))
+    await wait_until(lambda: frontend.api._links.get_link(lagging.node.node_id).lag_s == lag_s)
+    frontend.api._lag.check_lags()
+
+
+@pytest.mark.parametrize("has_other_scheduler", [False, True])
+async def test_stream_leaves_a_slow_scheduler_only_for_another(monkeypatch, start_sites, has_other_scheduler):
+    frontend, slow = await start_sites("AB" if has_other_scheduler else "aB")
     slow.engine.scripts, frontend.engine.scripts = [[501, BLOCK]], [[BLOCK]]
     monkeypatch.setattr("shardex.gateway.frontend.token_stream.TokenStream.is_receiving", True)
     tokens = asyncio.create_task(read_tokens([frontend]))
     link = frontend.api._links.get_link(slow.node.node_id)
     await wait_until(lambda: any(each.sink.sent_count for each in link.streams.values()))
-    if has_moved:
-        await registry.partitions.write({}, [slow.node.node_id])
-        await registry.refresh()
-    await asyncio.sleep(0.6)
-    assert link.streams
-    monkeypatch.setattr("shardex.gateway.frontend.scheduler_links.LATE_REPLY_S", 0)
-    await (wait_until(lambda: frontend.engine.requests) if has_moved else asyncio.sleep(1.1))
-    assert [each.continuation.token_ids for each in frontend.engine.requests] == [[501]] * has_moved
+    await report_lag(frontend, slow, 0.05)
+    assert not frontend.api._lag.moved_stream_count
+    await report_lag(frontend, slow)
+    await (wait_until(lambda: frontend.engine.requests) if has_other_scheduler else asyncio.sleep(0.1))
+    assert [each.continuation.token_ids for each in frontend.engine.requests] == [[501]] * has_other_scheduler
+    assert bool(link.streams) != has_other_scheduler and len(slow.engine.requests) == 1
     tokens.cancel()
+
+
+async def test_slow_front_end_sends_its_resuming_clients_to_another_without_a_recomputation(monkeypatch, start_sites):
+    slow, other, scheduler = await start_sites("aaB")
+    scheduler.engine.scripts = [[501, BLOCK, 502]]
+    monkeypatch.setattr("shardex.gateway.frontend.token_stream.TokenStream.is_receiving", True)
+    tokens, link = asyncio.create_task(read_tokens([slow, other])), slow.api._links.get_link(scheduler.node.node_id)
+    await wait_until(lambda: any(each.sink.sent_count for each in link.streams.values()))
+    await report_lag(slow, slow, 0.2)
+    await wait_until(lambda: count_streams(other, scheduler) and not link.streams)
+    scheduler.engine.unblocked.set()
+    assert await tokens == [501, 502] and len(scheduler.engine.requests) == 1
+    assert await read_tokens([slow, other]) == [500, 500] and link.opened_count == 1
+    assert await read_tokens([slow]) == [500, 500] and link.opened_count == 2
 
 
 async def test_saturated_front_end_sends_a_resuming_client_to_another(start_sites):

@@ -24,7 +24,7 @@ from shardex.member.job import Job, LoadedBlock
 from shardex.member.recomputation import Recomputer
 from shardex.member.selftest import check_block
 from shardex.model.execution.block import Block, BlockStep
-from shardex.model.execution.routing import Router, select_largest
+from shardex.model.expert_routing import Router, select_largest
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model
@@ -280,13 +280,14 @@ async def test_span_never_loads_a_whole_edge(model, tmp_path, monkeypatch, block
 
 def test_replacement_refuses_inherited_rows_whose_experts_it_did_not_run(model):
     block, job_input = Block(model[0], 0, model[1]), create_job(model, 0)
-    ticket = Ticket(b"", "", 0, 0, Sampling(), [], [], [], prefix_digests=(compute_digest(job_input.payload),))
 
     def inherit_rows(router):
+        edges = [job_input.payload, run_routed_job(block, job_input, router)]
+        ticket = Ticket(b"", "", 0, 0, Sampling(), [], [], [], prefix_digests=tuple(map(compute_digest, edges)))
         job = Job(ticket, b"", LoadedBlock(None, 0, block, ChainLayout(model[0])), None, None)
         job.cache = block.create_cache(POSITION_COUNT)
         block.run_steps([BlockStep(job.cache, job_input.payload)])
-        for edge_index, edge in enumerate([job_input.payload, run_routed_job(block, job_input, router)]):
+        for edge_index, edge in enumerate(edges):
             job.commit_prefix(edge_index, edge, edge)
         job.verify_prefix()
 

@@ -44,8 +44,8 @@ def run_check(generator):
                 suspended -= block_indices
             case policy.ReadStatus():
                 event = policy.RouteStatus(set(convicted), set(suspended), set(indices))
-            case policy.ResolveJob(outcome, has_remainder):
-                assert has_remainder == bool(suspended)
+            case policy.ResolveJob(outcome, has_suspension_check):
+                assert has_suspension_check == bool(suspended)
                 assert (outcome == Outcome.SUSPENDED) == (drawn_index in suspended)
                 outcomes.append(outcome)
             case policy.WaitForChange(timeout_s):

@@ -10,8 +10,8 @@ import pytest
 
 from shardex.audit import lag, policy
 from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, MAX_LAG_JOB_COUNT, derive_rates
+from shardex.gateway.scheduler.pricing import price_attempts
 from shardex.gateway.scheduler.running import billing
-from shardex.gateway.scheduler.running.pricing import price_attempts
 from shardex.ledger.records import Outcome
 from shardex.ledger.state import LedgerState
 from shardex.testing.audit_simulation import checks

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from shardex.coordinator import accounts
 from shardex.errors import InvalidInputError, NotFoundError
-from shardex.manifest.signing import sign_manifest
 from shardex.node.messages import (
     GetApiKeyCommandId,
     GetModelCommandId,
@@ -20,6 +19,7 @@ from shardex.registry.commands import Command, CommandOrder
 from shardex.registry.records import PublisherRecord
 from shardex.store.interface import Selector
 from shardex.trust.identity import Role
+from shardex.trust.manifest_signing import sign_manifest
 from tests.coordinator.test_members import create_manifest  # noqa: F401
 
 TIMEOUT_S = 60

@@ -12,14 +12,13 @@ from shardex.audit.verdict import Verdict
 from shardex.cache.layout import get_shard_keys
 from shardex.cache.shard_cache import ShardCache
 from shardex.chain.checks import JudgeProbe, RunProbe
-from shardex.coordinator import leases, members
+from shardex.coordinator import members
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.placement import presence
 from shardex.coordinator.placement import service as placement
 from shardex.coordinator.placement.planner import PlacementChanges, merge_admissions
 from shardex.errors import RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import BlockEntry, FileEntry, Shard
-from shardex.manifest.signing import sign_manifest
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 from shardex.node.messages import (
@@ -35,6 +34,7 @@ from shardex.registry.commands import Command
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PartitionRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
+from shardex.trust.manifest_signing import sign_manifest
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.support import publish_rosters, run_shardex, wait_until
 from tests.virtual_time import run_in_virtual_time
@@ -166,10 +166,7 @@ async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
     monkeypatch.setattr(placement, "TAKEOVER_AFTER_S", 0.0)
     first_node, second_node = await plane.start_node("a", Role.GATEWAY), await plane.start_node("b", Role.GATEWAY)
     await plane.stop_node("coordinator-0")
-    first, second = (
-        placement.PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity), None)
-        for node in (first_node, second_node)
-    )
+    first, second = (placement.PlacementService(node) for node in (first_node, second_node))
     members = first_node.registry.members
     await members.put("member", MemberRecord(CAPACITY))
     await asyncio.gather(members.refresh(), second_node.registry.members.refresh())
@@ -188,7 +185,7 @@ async def test_placement_leader_stays_while_its_round_is_slow(plane, monkeypatch
     monkeypatch.setattr(placement.PlacementService, "_run_round", lambda *_: asyncio.Event().wait())
     nodes = [await plane.start_node(name, Role.GATEWAY) for name in "ab"]
     await plane.stop_node("coordinator-0")
-    services = [placement.PlacementService(node, None, None) for node in nodes]
+    services = [placement.PlacementService(node) for node in nodes]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(service.run()) for service in services]
         await wait_until(lambda: any(service.planner for service in services))
@@ -263,7 +260,7 @@ async def test_only_a_process_that_runs_jobs_makes_its_member_present(plane):
     member, coordinator = await plane.start_node("member"), plane.coordinators[0]
 
     async def is_present():
-        return member.node_id in (await coordinator.call_coordinator(placement.GetPresentMembers())).member_ids
+        return member.node_id in (await coordinator.call_coordinator(presence.GetPresentMembers())).member_ids
 
     await coordinator.link.wait_for_lease()
     assert not await is_present()

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from shardex.coordinator.placement.holders import MAX_LOADING_SHARE
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
-from shardex.coordinator.placement.planner import PlacementInput, Planner
+from shardex.coordinator.placement.planner import DRAIN_DURATION_S, PlacementInput, Planner
 from shardex.coordinator.placement.presence import LOST_AFTER_S, OFFLINE_AFTER_S, STALLED_AFTER_S, assess_members
 from shardex.coordinator.placement.schedulers import estimate_partition_loads, sum_scheduler_loads
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
@@ -507,6 +507,52 @@ def test_absence_of_one_member_of_a_spread_model_changes_no_scheduler():
     assert simulation.partition_change_count == change_count
 
 
+def count_local_loaders(simulation):
+    """Return the number of present members that load each block, by scheduler ID and block."""
+    return collections.Counter(
+        (simulation.get_scheduler_id(member_id), block)
+        for member_id, record in simulation.records.items()
+        for block in record.assigned_blocks
+        if member_id not in simulation.absent_ids
+    )
+
+
+def test_chains_stay_as_they_are_while_standbys_serve_for_their_absent_holders():
+    simulation = Simulation([4] * 10, 1000, gateway_count=100).run_for(80)
+    loader_counts, records = count_local_loaders(simulation), dict(simulation.records)
+    replaceable_ids = {
+        simulation.get_scheduler_id(member_id): member_id
+        for member_id, record in random.Random(0).sample(sorted(records.items()), len(records))
+        if loader_counts[simulation.get_scheduler_id(member_id), record.block] > 1
+    }
+    simulation.absent_ids = set(replaceable_ids.values())
+    assert len(simulation.absent_ids) > 90
+    simulation.run_for(LOST_AFTER_S - 10).absent_ids = set()
+    assert simulation.run_for(10).records == records
+
+
+def test_demand_moves_no_member_that_has_just_disconnected():
+    simulation = create_spread_simulation()
+    simulation.absent_ids = set(random.Random(0).sample(sorted(simulation.records), 30))
+    records, simulation.demand["model-2"] = dict(simulation.records), 100_000.0
+    assert simulation.run_for(OFFLINE_AFTER_S - 2).move_count
+    assert all(simulation.records[each].block == records[each].block for each in simulation.absent_ids)
+
+
+def test_chain_that_changes_its_model_keeps_its_former_blocks_for_running_streams():
+    simulation = create_spread_simulation()
+    records, simulation.demand["model-2"] = dict(simulation.records), 100_000.0
+    simulation.run_for(DRAIN_DURATION_S - 4)
+    moved_ids = [each for each, record in simulation.records.items() if record.block != records[each].block]
+
+    def get_kept_share():
+        return statistics.fmean(records[each].block in simulation.records[each].admitted_blocks for each in moved_ids)
+
+    assert get_kept_share() > 0.75
+    simulation.run_for(DRAIN_DURATION_S)
+    assert get_kept_share() < 0.25
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_spread_model_keeps_a_chain_for_each_holder_of_its_scarcest_block(seed):
     generator, simulation = random.Random(seed), Simulation([4], 24, gateway_count=24).run_for(20)
@@ -518,12 +564,13 @@ def test_spread_model_keeps_a_chain_for_each_holder_of_its_scarcest_block(seed):
 
 def test_standbys_that_do_not_suffice_are_shared_among_the_blocks():
     simulation = create_spread_simulation()
-    loaded_counts = collections.Counter(
-        (simulation.get_scheduler_id(member_id), block)
-        for member_id, record in simulation.records.items()
-        for block in record.assigned_blocks
-    )
+    loaded_counts = count_local_loaders(simulation)
     assert statistics.fmean(count >= 2 for count in loaded_counts.values()) > 0.75
+
+
+def test_nearly_every_holder_of_a_spread_model_has_two_standbys():
+    simulation = Simulation([4 + index % 5 for index in range(20)], 1200, gateway_count=40).run_for(20)
+    assert statistics.fmean(count >= 3 for count in count_local_loaders(simulation).values()) > 0.99
 
 
 def test_last_block_costs_its_output_head(tmp_path):
@@ -535,11 +582,7 @@ def test_last_block_costs_its_output_head(tmp_path):
 @pytest.mark.parametrize("uses_screens", [False, True])
 def test_every_scheduler_has_its_own_backups_for_its_blocks(uses_screens):
     simulation = Simulation([4] * 12, 144, gateway_count=3, uses_screens=uses_screens).run_for(20)
-    loaded_counts = collections.Counter(
-        (simulation.get_scheduler_id(member_id), block)
-        for member_id, record in simulation.records.items()
-        for block in record.assigned_blocks
-    )
+    loaded_counts = count_local_loaders(simulation)
     for partition in simulation.partitions.values():
         for index in range(4):
             assert loaded_counts[partition.scheduler_id, BlockId(partition.manifest_id, index)] >= 5
@@ -581,7 +624,9 @@ def test_standbys_complete_every_block_within_capacity_and_stay(had_screeners):
     loaded_counts = collections.Counter(block for record in records.values() for block in record.assigned_blocks)
     assert set(loaded_counts.values()) == {LOADED_COUNT_WITH_STANDBYS}
     assert standbys.keys().isdisjoint(small_ids)
-    assert all(block.manifest_id != records[member_id].block.manifest_id for member_id, (block,) in standbys.items())
+    for record in records.values():
+        assert len({block.manifest_id for block in record.assigned_blocks}) == len(record.assigned_blocks)
+    assert had_screeners or set(map(len, standbys.values())) == {1}
     simulation.absent_ids = set(list(standbys)[:2])
     simulation.run_for(30).absent_ids = set()
     simulation.replace_leader()
@@ -604,3 +649,14 @@ def test_few_colluders_cannot_become_a_third_of_the_screeners_of_a_block():
     records = simulation.run_for(60).records
     loader_ids = {each for each, record in records.items() if BlockId("model-0", 1) in record.assigned_blocks}
     assert 3 * len(loader_ids.intersection(colluder_ids)) <= len(loader_ids)
+
+
+@pytest.mark.parametrize(
+    ("tokens_per_s", "disk_bytes", "expected"), [(200_000, 10, True), (50_000, 10, False), (200_000, 4 << 30, False)]
+)
+def test_round_starts_early_only_for_a_surge_that_it_could_follow(tokens_per_s, disk_bytes, expected):
+    simulation = create_spread_simulation()
+    simulation.block_costs["model-2"] = (COST._replace(disk_bytes=disk_bytes),) * 6
+    simulation.run_for(2).demand["model-2"] = tokens_per_s
+    assert simulation.planner.has_surge(simulation.demand, simulation.now_s + 1) == expected
+    assert not simulation.run_for(1, step_s=1).planner.has_surge(simulation.demand, simulation.now_s + 1)

@@ -7,11 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
-from shardex.coordinator import catalog, leases
+from shardex.coordinator import catalog
 from shardex.coordinator.placement.service import MAX_DEMAND_AGE_S, PlacementService
 from shardex.errors import UnauthorizedError
 from shardex.gateway.frontend.model_routes import ModelRoutes
-from shardex.manifest.signing import sign_manifest
 from shardex.node.messages import PublishManifest
 from shardex.node.runtime import create_service_record
 from shardex.registry.commands import Command
@@ -19,6 +18,7 @@ from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use
 from shardex.registry.records import BlockId, DemandRecord, MemberRecord, PartitionRecord
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Identity, Role
+from shardex.trust.manifest_signing import sign_manifest
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.coordinator.test_members import CAPACITY, create_manifest, publish_manifest  # noqa: F401
 from tests.support import publish_rosters, wait_until
@@ -43,7 +43,7 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(
     node = await start_node_with_all_members(plane)
     await plane.stop_node("coordinator-0")
     registry, uses, block = node.registry, open_use_table(node.store), BlockId(manifest.manifest_id, 0)
-    placement = PlacementService(node, leases.LeaseService(node.endpoint, registry, node.identity), None)
+    placement = PlacementService(node)
     await placement._leader.delete("leader")
 
     async def run_round():
@@ -68,7 +68,7 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(
 @pytest.mark.parametrize("skew_s", [-900, 900])
 async def test_demand_report_expires_by_the_placement_leaders_clock(plane, monkeypatch, skew_s):
     node = await plane.start_node("gateway", Role.GATEWAY)
-    placement = PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity), None)
+    placement = PlacementService(node)
     await node.registry.demand.put("gateway", DemandRecord(time.time() + skew_s, {"manifest": 5.0}, ("member",)))
     await node.registry.demand.refresh()
     state = placement._create_input(set())

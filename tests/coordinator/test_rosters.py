@@ -18,6 +18,7 @@ from tests.coordinator.test_members import create_manifest  # noqa: F401
 
 GATEWAY_IDS = ["first", "second", "third"]
 PARTITION_IDS = list("abcd")
+OTHER_MANIFEST_ID = "0" * 64
 
 
 @pytest.fixture
@@ -78,3 +79,33 @@ async def test_replaced_leader_publishes_nothing(store):
         await publisher.publish_changes({"leader": fence_revision})
         await gateway.refresh()
         assert gateway.ownership.list_owned_ids("first") == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("has_absent_holder", "standby_partition_id", "is_standby_online", "expected_count"),
+    [(True, "b", True, 1), (True, "b", False, 0), (True, "c", True, 0), (False, "b", True, 0)],
+)
+async def test_chain_counts_while_a_standby_at_its_scheduler_serves_for_an_absent_holder(
+    store,
+    create_manifest,  # noqa: F811
+    has_absent_holder,
+    standby_partition_id,
+    is_standby_online,
+    expected_count,
+):
+    manifest, capacity = create_manifest(Identity.generate()), Capacity(1 << 30, 1 << 30)
+    registry, gateway = Registry(store), Registry(store, gateway_id="third")
+    registry.get_manifest, coverage = {manifest.manifest_id: manifest}.get, Coverage(gateway)
+    rows = ((manifest.manifest_id, "first"), (OTHER_MANIFEST_ID, "first"), (OTHER_MANIFEST_ID, "second"))
+    await registry.partitions.write({key: PartitionRecord(*row) for key, row in zip("abc", rows, strict=True)})
+    lost_block, *blocks = (BlockId(manifest.manifest_id, index) for index in range(len(manifest.content.blocks)))
+    records = {str(block): MemberRecord(capacity, "a", block, (), (block,)) for block in blocks}
+    records["standby"] = MemberRecord(
+        capacity, standby_partition_id, BlockId(OTHER_MANIFEST_ID, 0), (lost_block,), (lost_block,), is_standby_online
+    )
+    if has_absent_holder:
+        records["absent"] = MemberRecord(capacity, "a", lost_block, (), (lost_block,), is_online=False)
+    await registry.members.write(records)
+    await RosterPublisher(registry, dict).publish_changes({})
+    await gateway.refresh()
+    assert coverage.count_chains(manifest) == {"first": expected_count}

@@ -28,6 +28,7 @@ PROMPT_LENGTH = 80
 HAS_ALL_FAMILIES = bool(os.environ.get("SHARDEX_TEST_ALL_FAMILIES"))
 FAMILY_NAMES = tuple(FAMILY_SETTINGS) if HAS_ALL_FAMILIES else ("qwen3_moe", "gemma3_text")
 RECURRENT_NAMES = ("qwen3_5_moe_text", "qwen3_5_text", "qwen3_next")
+OPTIONAL_NAMES = (*RECURRENT_NAMES[1:], "mistral3") if HAS_ALL_FAMILIES else ()
 
 
 async def test_families_match_transformers_and_only_cheaters_are_convicted(start_cluster, tmp_path):
@@ -64,10 +65,16 @@ async def test_families_match_transformers_and_only_cheaters_are_convicted(start
     assert not cluster.registry.suspensions.rows
 
 
-@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe", *RECURRENT_NAMES[: None if HAS_ALL_FAMILIES else 1]])
+@pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe", RECURRENT_NAMES[0], *OPTIONAL_NAMES])
 async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(start_cluster, tmp_path, model_type):
-    config = create_config(model_type, num_hidden_layers=8, max_position_embeddings=1024, initializer_range=0.1)
-    oracle, name = write_checkpoint(tmp_path / "model", config), str(tmp_path / "model")
+    sizes, name = (
+        {"num_hidden_layers": 8, "max_position_embeddings": 1024, "initializer_range": 0.1},
+        str(tmp_path / "model"),
+    )
+    if model_type == "mistral3":
+        oracle = write_mistral3_checkpoint(tmp_path / "model", **sizes)
+    else:
+        oracle = write_checkpoint(tmp_path / "model", create_config(model_type, **sizes))
     settings = {"min_prefix_multiplication_count": 1}
     cluster = await start_cluster(
         models=(name,), draft_model=name, standin_count=0, member_count=8, drift=1e-6, node_settings=settings

@@ -16,7 +16,7 @@ from shardex.cluster.api_client import ApiClient
 from shardex.cluster.description import write_cluster_file
 from shardex.model.standin import write_standin
 from shardex.trust.identity import Role
-from tests.support import COMMAND, wait_until
+from tests.support import COMMAND, send_signal, wait_until
 
 MODEL = "endless"
 TOKEN_COUNT = 400
@@ -128,7 +128,7 @@ async def test_answers_outlive_their_gateway_unchanged_and_cost_the_same(start_c
             await wait_until(has_streams, 30)
             if stream_count > 1:
                 await asyncio.sleep(0.3)
-                os.kill(lost.pid, signal_number)
+                send_signal(cluster, lost, signal_number)
 
         expected = await read_answers(lambda _: asyncio.sleep(0))
         try:

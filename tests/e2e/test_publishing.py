@@ -14,7 +14,6 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.errors import NotFoundError, OverloadedError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
-from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoints.packing import PackingOptions
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
@@ -28,6 +27,7 @@ from shardex.node.publishing import publish_model
 from shardex.node.replication import ReplicateModel
 from shardex.registry.replicas import list_holders
 from shardex.trust.identity import Identity, Role
+from shardex.trust.manifest_signing import sign_manifest
 from tests.support import run_shardex, wait_until
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.trust.identity import Role
-from tests.support import run_shardex, wait_until
+from tests.support import run_shardex, send_signal, wait_until
 
 PATH = "/v1/completions"
 BODY = {"prompt": [1, 2], "max_tokens": 4, "temperature": 0, "return_token_ids": True}
@@ -47,7 +47,7 @@ async def test_requests_wait_for_a_takeover_and_the_gateway_gets_its_partition_b
     schedulers, (survivor, lost) = await map_schedulers(cluster), cluster.list_nodes(Role.GATEWAY)
     async with ApiClient(cluster.description.api_urls[:1], cluster.description.admin_key) as client:
         expected = await complete_all_models(client)
-        os.kill(lost.pid, signal_number)
+        send_signal(cluster, lost, signal_number)
         try:
             assert await complete_all_models(client) == expected
 
@@ -115,7 +115,7 @@ async def test_streams_continue_after_their_schedulers_loss_and_pay_once(frequen
         await wait_until(has_record)
         streams += [asyncio.create_task(read_stream(client, each)) for each in bodies[2:]]  # These have no record.
         await wait_until(lambda: len(started_ids) == len(streams))
-        os.kill(lost.pid, signal_number)
+        send_signal(cluster, lost, signal_number)
         try:
             results = await asyncio.gather(*streams)
         finally:

@@ -180,13 +180,13 @@ class Request:
             self._gateway.auditor.end_attempt(ticket_id)
         return await self.billing.commit_record(token_count if is_delivered else 0, is_interim=is_running or is_interim)
 
-    async def close_stream(self, frontend, token_count, sent_count, drawn_ids=(), is_held=False):
+    async def close_stream(self, frontend, token_count, sent_count, drawn_ids=(), **fields):
         """`frontend` has received `token_count` tokens, whose IDs are 0."""
         harness, digests = self._gateway.harness, b"".join(self.create_attempt(token_count).edge_digests)
         attempts = [AttemptCheckpoint(self.ticket, [0] * token_count, digests)]
         process_id, manifest = self._gateway.writer.process_id, harness.model.manifest
         checkpoint = Checkpoint(
-            self.request_id, process_id, "requester", manifest, [0], 1000, attempts, sent_count, is_held=is_held
+            self.request_id, process_id, "requester", manifest, [0], 1000, attempts, sent_count, **fields
         )
         with (
             mock.patch.object(auditor, "compute_draw", lambda *job: job[-1] in drawn_ids),
@@ -304,7 +304,7 @@ class Harness:
         members = (await self.cooperative.reader._get_state()).state.members
         return [sum(batch.open_check_count for batch in members[each].settlement_batches) for each in MEMBER_IDS]
 
-    async def _judge_job(self, _, evidence, has_reused_prefix, is_urgent):
+    async def _judge_job(self, _, evidence, has_reused_prefix, is_urgent, age_s=0.0):
         receipt = evidence.signed_receipt.receipt
         assert (evidence.input[0], evidence.output[0]) == (receipt.block_index, receipt.block_index + 1)
         verdict = await self._judge_span(None, [receipt], evidence.input, evidence.output)

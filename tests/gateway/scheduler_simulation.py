@@ -13,6 +13,7 @@ from shardex.errors import OverloadedError
 from shardex.gateway.scheduler.admission.control import INTERVAL_S
 from shardex.gateway.scheduler.admission.costs import HOP_OVERHEAD_S, CostModel, Deadlines
 from shardex.gateway.scheduler.admission.planner import Planner
+from shardex.gateway.scheduler.admission.prompt_window import WINDOW_RETRY_INTERVAL_S, PromptWindowError
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import RoutedJob, Router
 
@@ -30,7 +31,11 @@ class Request:
     sent_at_s: float = 0.0
     is_late: bool = False
     is_done: bool = False
+    is_refused: bool = False
     attempt_index: int = 0
+
+    def __bool__(self):
+        return not self.is_refused
 
 
 Step = collections.namedtuple("Step", "request attempt_index position row_count is_last")
@@ -49,7 +54,7 @@ class Simulation:
     """A member runs all of its decode steps in one pass, and otherwise a part of the most urgent prompt."""
 
     def __init__(self, layout, model_count=6, chain_count=2, core_count=1.0, slowdown=1.0, round_trip_s=0.0, seed=0):
-        self.now_s = self.busy_s = self.loop_delay_s = 0.0
+        self.now_s = self.busy_s = self.loop_delay_s = self.frame_delay_s = 0.0
         self.layout, self.core_count, self.slowdown = layout, core_count, slowdown
         self.generator = random.Random(seed)
         self.planner = Planner(DEADLINES)
@@ -69,19 +74,10 @@ class Simulation:
         self._call_later(1.0, self._send_reports)
 
     def offer_request(self, model_id="0", account_id="account", prompt_token_count=24, max_tokens=100):
-        """Return None if it is refused."""
-        planner = self.planner
-        try:
-            planner.require_room(model_id, account_id)
-            job = planner.create_reservation(
-                model_id, self.layout, account_id, prompt_token_count, 0, max_tokens, self.now_s
-            )
-            planner.admit_request(job, members := self._select_members(job), self.now_s)
-        except OverloadedError:
-            return None
-        self.requests.append(request := Request(job, self.now_s, members))
-        self._start_attempt(request)
-        return request
+        """Return None if it is refused at once. One that waits for the prompt window may get `is_refused` later."""
+        request = Request(None, self.now_s, [])
+        self._admit_request(request, model_id, account_id, prompt_token_count, max_tokens)
+        return request or None
 
     def offer_load(self, rate_per_s, duration_s, prompt_token_count=600, max_tokens=60, long_share=0.0, **options):
         """Offer Poisson arrivals with heavy-tailed lengths. Return each one's request, or None if it was refused."""
@@ -97,7 +93,7 @@ class Simulation:
                 self.offer_request(**arguments | options, prompt_token_count=prompt_count, max_tokens=counts[1])
             )
         self.advance_time(end_s - self.now_s)
-        return results
+        return [request or None for request in results]
 
     def fail_members(self, members):
         """Return the requests that must recompute."""
@@ -129,6 +125,25 @@ class Simulation:
                 if function is timer:
                     return
                 function(*arguments)
+
+    def _admit_request(self, request, *arguments):
+        planner, (model_id, account_id, prompt_token_count, max_tokens) = self.planner, arguments
+        try:
+            planner.require_room(model_id, account_id)
+            request.job = job = planner.create_reservation(
+                model_id, self.layout, account_id, prompt_token_count, 0, max_tokens, self.now_s
+            )
+            if age_s := self.now_s - request.arrived_at_s:
+                job.waited_s = planner.compute_overload_wait_s(age_s)
+            request.members = self._select_members(job)
+            planner.admit_request(job, request.members, self.now_s)
+        except PromptWindowError:
+            self._call_later(WINDOW_RETRY_INTERVAL_S, self._admit_request, request, *arguments)
+        except OverloadedError:
+            request.is_refused = True
+        else:
+            self.requests.append(request)
+            self._start_attempt(request)
 
     def _call_later(self, delay_s, function, *arguments):
         heapq.heappush(self._timers, (self.now_s + delay_s, next(self._sequence), function, arguments))
@@ -178,7 +193,8 @@ class Simulation:
 
     def _schedule_frame(self, route):
         if (due_s := route.queue.get_due_s(route.pacing_interval_s)) < math.inf:
-            self._call_later(max(0.0, due_s - self.now_s), self._send_frame, route, route.queue.sent_at_s)
+            delay_s = max(0.0, due_s - self.now_s) + self.frame_delay_s
+            self._call_later(delay_s, self._send_frame, route, route.queue.sent_at_s)
 
     def _send_frame(self, route, sent_at_s):
         if route.queue.sent_at_s == sent_at_s:

@@ -11,6 +11,7 @@ from shardex.gateway.load_limit import BURST_LEVEL, LoadLimit
 from shardex.gateway.scheduler.admission.costs import CostModel
 from shardex.gateway.scheduler.admission.frame_queue import FrameQueue
 from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT, MAX_LASTING_LOOP_DELAY_S
+from shardex.gateway.scheduler.admission.route_load import FRAME_BUDGET_SHARE
 from shardex.gateway.scheduler.routing.member_state import MemberLoad
 from tests.gateway.scheduler_simulation import DEADLINES, Simulation
 
@@ -37,7 +38,7 @@ def compute_late_share(results):
 
 
 def compute_refused_share(results):
-    return results.count(None) / len(results)
+    return sum(not request for request in results) / len(results)
 
 
 @pytest.mark.parametrize("long_share", [0.0, 0.1])
@@ -54,16 +55,26 @@ def test_overload_keeps_the_cores_busy_and_the_admitted_requests_on_time(
     assert compute_refused_share(simulation.offer_load(capacity_per_s / 3, 5)) == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="admitted-requests-are-late: an idle scheduler admits a burst before it has measured any delay",
-)
 def test_first_requests_of_a_sudden_overload_are_on_time_on_a_slow_core(simulate):
     simulation = simulate(slowdown=3.0)
     results = simulation.offer_load(10 * CAPACITY_PER_S, 2)
     simulation.advance_time(10)
     assert compute_late_share(results) == 0
+
+
+def test_streams_that_are_ahead_yield_to_new_ones_when_shared_cores_slow_down(simulate):
+    simulation = simulate(model_count=2, chain_count=1, core_count=2.0)
+    old_requests = []
+    for index in range(240):
+        old_requests.append(simulation.offer_request(f"{index % 2}", f"{index}", 1000, 1000))
+        simulation.advance_time(0.1)
+    simulation.advance_time(10)
+    new_requests = [simulation.offer_request(f"{index % 2}", "new", 24, 1000) for index in range(10)]
+    simulation.advance_time(0.5)
+    simulation.slowdown = 6.0
+    simulation.advance_time(20)
+    assert all(old_requests + new_requests)
+    assert not any(request.is_late for request in old_requests + new_requests)
 
 
 def test_sudden_overload_of_short_requests_is_on_time(simulate):
@@ -179,7 +190,10 @@ def test_idle_scheduler_admits_a_long_prompt_however_slow_earlier_ones_were(simu
 
 def test_idle_scheduler_admits_120_chats_of_one_model(simulate):
     simulation = simulate()
-    assert all(simulation.offer_request(prompt_token_count=300) for _ in range(120))
+    requests = [simulation.offer_request(prompt_token_count=300) for _ in range(120)]
+    simulation.advance_time(5)
+    assert all(requests)
+    assert compute_late_share(requests) == 0
 
 
 def test_large_model_admits_a_burst_of_short_prompts_and_streams(simulate):
@@ -301,6 +315,29 @@ def test_frame_takes_the_most_urgent_steps_and_the_others_follow_a_hop_later():
     assert queue.get_due_s(0.1) == float("inf")
 
 
+def test_late_frame_of_a_divided_route_does_not_delay_the_next():
+    queue = FrameQueue()
+    for step in range(4):
+        queue.add_step(step, 0.0)
+    due_times_s = []
+    for now_s in 0.1, 0.17, 0.29:
+        queue.take_frame(now_s, 1, 0.05)
+        due_times_s.append(queue.get_due_s(0.1))
+    assert due_times_s == pytest.approx([0.15, 0.2, 0.29])
+
+
+@pytest.mark.parametrize("frame_delay_s", [0.0, 0.15])
+def test_route_whose_steps_wait_for_the_event_loop_refuses_and_reports_it(simulate, frame_delay_s):
+    simulation = simulate(model_count=1, chain_count=1, core_count=8.0, round_trip_s=0.04)
+    for _ in range(250):
+        assert simulation.offer_request(prompt_token_count=1000, max_tokens=400)
+        simulation.advance_time(0.05)
+    simulation.frame_delay_s, step_share = frame_delay_s, simulation.planner.step_shares["0"]
+    simulation.advance_time(8)
+    assert (simulation.planner.step_shares["0"] > step_share + 0.5) == bool(frame_delay_s)
+    assert (simulation.offer_request(max_tokens=400) is None) == bool(frame_delay_s)
+
+
 def test_stall_within_the_first_token_deadline_refuses_nothing(simulate):
     simulation, options = simulate(model_count=2, core_count=2.0, slowdown=3.0), {"account_id": "a", **SHORT}
     simulation.offer_load(25, 5, **options)
@@ -344,6 +381,23 @@ def test_burst_on_a_remote_route_is_smaller_if_its_links_are_new_or_a_member_wai
     assert 0.25 < count_admitted(True, 2.0) / used_count < 0.5
 
 
+@pytest.mark.parametrize(("resumed_count", "expected_count"), [(0, 8), (100, 16)])
+def test_resumptions_start_more_often_than_recomputations(simulate, resumed_count, expected_count):
+    simulation = simulate(model_count=1, chain_count=1, core_count=8.0)
+    planner, jobs = simulation.planner, [simulation.offer_request(max_tokens=2000).job for _ in range(60)]
+    simulation.advance_time(20)
+    for job in jobs:
+        planner.end_attempt(job)
+        job.resumed_count = resumed_count
+        planner.queue_recomputation(job, simulation.now_s)
+    started_count = 0
+    for index in range(8):
+        for job in planner.take_recomputations(simulation.now_s + 0.101 * index):
+            planner.release_request(job)
+            started_count += 1
+    assert started_count == expected_count
+
+
 def test_streams_that_find_no_route_leave_one_at_a_time_unless_they_are_due(simulate):
     simulation = simulate(model_count=1, chain_count=1, core_count=8.0)
     planner, jobs = simulation.planner, [simulation.offer_request(max_tokens=2000).job for _ in range(60)]
@@ -358,3 +412,27 @@ def test_streams_that_find_no_route_leave_one_at_a_time_unless_they_are_due(simu
             planner.release_request(job)
             counts[-1] += 1
     assert counts == [1, 0, 1, 58]
+
+
+@pytest.mark.parametrize(
+    ("round_trip_s", "latency_s", "is_congested", "expected_ratio"),
+    [(0.04, 0.15, False, 3), (0.04, 0.1, False, 1), (0.04, 0.15, True, 1), (0.0, 0.15, False, 1)],
+)
+def test_slow_remote_route_has_smaller_frames_unless_all_are_slow(
+    simulate, round_trip_s, latency_s, is_congested, expected_ratio
+):
+    simulation = simulate(model_count=1, chain_count=1, core_count=8.0, round_trip_s=round_trip_s)
+    for _ in range(250):
+        assert simulation.offer_request(prompt_token_count=1000, max_tokens=400)
+        simulation.advance_time(0.05)
+    (route,) = simulation.planner.routes.values()
+    step_s = FRAME_BUDGET_SHARE * DEADLINES.token_interval_s / route.costs.block_count
+
+    def count_frames(stretch):
+        for member in route.members:
+            member.load.stretch, member.load.cost_factor = stretch, 1.0
+        route.record_step(route.network_s + latency_s)
+        route.update_measurements(simulation.now_s, 30.0, is_congested)
+        return route._count_frames(step_s, len(route.streams))
+
+    assert count_frames(1.0) * expected_ratio == pytest.approx(count_frames(3.0), rel=0.01)

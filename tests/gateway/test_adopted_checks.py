@@ -389,8 +389,8 @@ async def test_suspension_that_returns_to_the_gateway_of_its_running_job_keeps_a
     assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
 
 
-async def return_remainder(harness, gateway):
-    """Return a running request, and the ID of a remainder of its job that `gateway` has adopted back."""
+async def return_suspension_check(harness, gateway):
+    """Return a running request, and the ID of a suspension check of its job that `gateway` has adopted back."""
     adopter = await harness.start_gateway("adopter")
     await harness.register_gateways()
     harness.members[1].is_wrong = True
@@ -420,8 +420,8 @@ async def assert_final_check_survives_a_crash(harness, gateway):
 
 
 @simulate
-async def test_remainder_that_ends_during_the_final_commit_does_not_close_the_final_check(harness, gateway):
-    request, check_id = await return_remainder(harness, gateway)
+async def test_suspension_check_that_ends_during_the_final_commit_does_not_close_the_final_check(harness, gateway):
+    request, check_id = await return_suspension_check(harness, gateway)
     harness.verdict_delay_s, gateway.store.write_delay_s = 10_000, 3.0
     commit_task = asyncio.create_task(request.commit_record(30, "b"))
     await wait_until(lambda: (commit := gateway.writer._unfinished_commit) and commit[0].requests, 30)
@@ -435,8 +435,8 @@ async def test_remainder_that_ends_during_the_final_commit_does_not_close_the_fi
 
 
 @simulate
-async def test_remainder_that_ends_before_the_final_check_starts_does_not_close_it(harness, gateway):
-    request, check_id = await return_remainder(harness, gateway)
+async def test_suspension_check_that_ends_before_the_final_check_starts_does_not_close_it(harness, gateway):
+    request, check_id = await return_suspension_check(harness, gateway)
     harness.verdict_delay_s = 10_000
     with mock.patch.object(gateway.auditor, "start_checks"):  # It waits until a buffered answer is sent.
         await request.commit_record(30, "b")

@@ -129,6 +129,35 @@ async def test_request_without_a_route_leaves_for_another_scheduler(
     assert loop.time() - started_at_s == pytest.approx(expected_s, abs=0.01)
 
 
+@pytest.mark.parametrize(("error_type", "expected_s"), [(NoRouteError, 0), (OverloadedError, 3)])
+@run_in_virtual_time
+async def test_resumable_stream_waits_for_a_window_for_half_of_its_lead(model, tmp_path, error_type, expected_s):
+    chains = create_chains(tmp_path, create_mock_router(error_type("no member")), has_other_scheduler=True)
+    add_load(chains, model)
+    request, source = admit_request(chains, model, 100), mock.Mock()
+    job, source.ticket.is_retained = chains.admission.get_reservation(request), False
+    job.token_count = job.resumed_count = 30
+    started_at_s = (loop := asyncio.get_running_loop()).time()
+    with pytest.raises(NoRouteError):
+        await chains.start_attempt(model, request, [2] * 30, create_members(), 0, None, source)
+    assert loop.time() - started_at_s == pytest.approx(expected_s, abs=0.01)
+
+
+@pytest.mark.parametrize(("kept_count", "is_joined"), [(3, True), (1, False)])
+async def test_resumed_stream_joins_the_route_of_new_jobs_if_that_is_similar(model, tmp_path, kept_count, is_joined):
+    source = mock.Mock(members=create_members(), committed_count=1400)
+    current_members = [*source.members[:kept_count], *create_members()[kept_count:]]
+    router = create_mock_router(lambda _, previous_members=(), *__: list(previous_members or current_members))
+    chains, source.ticket.is_retained = create_chains(tmp_path, router), False
+    chains.resumption.can_resume, chains.resumption.start_resumed = lambda *_: True, mock.Mock()
+    source.get_committed.return_value.edge_digests = [b""] * 5
+    add_load(chains, model)
+    job = chains.admission.get_reservation(request := admit_request(chains, model, 2000))
+    job.resumed_count = 1400
+    assert (await chains.start_attempt(model, request, [2] * 1400, source.members, 0, None, source)).ticket.is_resumed
+    assert job.route.members == (current_members if is_joined else source.members)
+
+
 @pytest.fixture
 def create_full_chains(model, tmp_path):
     """Return a function that creates chains whose window is full for `duration_s`, and a function to send requests."""

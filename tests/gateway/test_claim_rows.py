@@ -8,7 +8,7 @@ import pytest
 
 from shardex.audit.lag import Claim
 from shardex.errors import UnavailableError
-from shardex.gateway.scheduler.auditing.claim_rows import ClaimRows
+from shardex.gateway.scheduler.auditing.claim_rows import GUEST_PREFIX, ClaimRows
 from shardex.store.table import Table
 from tests.accounting.simulation import MemoryStore, StoreClient
 from tests.virtual_time import run_in_virtual_time
@@ -73,6 +73,58 @@ async def test_every_claimant_has_each_claim_or_an_exclusive_one(seed):
                 assert claims.keys() == (claimant_ids if writer_id in claimant_ids else set())
                 assert all(claim in (Claim(True), rows[key].get_own_claim(member_id)) for key, claim in claims.items())
     assert shared_count
+
+
+@pytest.mark.parametrize("seed", range(20))
+@run_in_virtual_time
+async def test_every_claimant_has_exactly_the_claims_of_claimants_and_guests(seed):
+    generator, store = random.Random(seed), MemoryStore()
+    clients = {each: StoreClient(store, generator) for each in WRITER_IDS}
+    rows = {each: ClaimRows(clients[each], each, lambda *_: None) for each in WRITER_IDS}
+    claimants = Table(StoreClient(store, generator), "claimants", frozenset[str])
+    choices = [None, None, Claim(True), Claim(False, 5), Claim(True, is_guest=True), Claim(False, is_guest=True)]
+
+    async def change_claims(writer_id):
+        for _ in range(5):
+            member_ids = generator.sample(MEMBER_IDS, 2)
+            with contextlib.suppress(UnavailableError):
+                if generator.random() < 0.3:
+                    await rows[writer_id].remove_claims(generator.choice(WRITER_IDS), member_ids, {})
+                else:
+                    await rows[writer_id].write_claims({each: generator.choice(choices) for each in member_ids})
+
+    guest_count = 0
+    for _ in range(10):
+        for client in clients.values():
+            client.timeout_probability = 0.1
+        await asyncio.gather(*map(change_claims, WRITER_IDS))
+        for client in clients.values():
+            client.timeout_probability = 0.0
+        await asyncio.sleep(100)  # For the writes that are applied late.
+        await asyncio.gather(claimants.refresh(), *(each.refresh() for each in rows.values()))
+        for member_id in MEMBER_IDS:
+            claimant_ids = claimants.rows.get(member_id, frozenset())
+            own_claims = {key: claim for key, each in rows.items() if (claim := each.get_own_claim(member_id))}
+            guest_ids = {each for each in WRITER_IDS if f"{GUEST_PREFIX}{member_id}/{each}" in store.entries}
+            assert claimant_ids <= own_claims.keys() and guest_ids == own_claims.keys() - claimant_ids
+            assert all(own_claims[each].is_guest for each in guest_ids)
+            guest_count += len(guest_ids) * len(claimant_ids)
+            for claims in (rows[each].claims[member_id] for each in claimant_ids):
+                assert claims.keys() == own_claims.keys()
+                assert all(claim in (Claim(True), own_claims[key]) for key, claim in claims.items())
+    assert guest_count
+
+
+@run_in_virtual_time
+async def test_guests_of_one_member_do_not_conflict(monkeypatch):
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.claim_rows.MAX_ATTEMPT_COUNT", 1)
+    generator, store = random.Random(0), MemoryStore()
+    owner, *guests = (ClaimRows(StoreClient(store, generator), str(index), lambda *_: None) for index in range(31))
+    await owner.write_claims({"m": Claim(True)})
+    for claim, claim_count in ((Claim(False, is_guest=True), 31), (None, 1)):
+        await asyncio.gather(*(each.write_claims({"m": claim}) for each in guests))
+        await asyncio.gather(*(each.refresh() for each in (owner, *guests)))
+        assert len(owner.claims["m"]) == claim_count
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -79,6 +79,38 @@ async def test_front_end_that_its_scheduler_outlived_lets_the_next_one_close(har
 
 
 @simulate
+async def test_front_end_that_its_client_has_left_lets_the_next_one_close(harness, gateway):
+    later_frontend = await harness.start_gateway("later")
+    earlier_frontend, request = await start_stream(harness, gateway)
+    gateway.kill()
+    closing = request.close_stream(earlier_frontend, 15, 15, is_held=True, has_lost_client=True)
+    earlier_close = asyncio.create_task(closing)
+    await asyncio.sleep(8)  # The log is adopted meanwhile.
+    await request.close_stream(later_frontend, 30, 25, is_held=True)
+    await earlier_close
+    assert await list_credits(harness, request) == [25] * 4
+
+
+@simulate
+async def test_front_end_lets_the_next_one_close_after_a_second_loss_of_the_scheduler(harness, gateway):
+    later_frontend = await harness.start_gateway("later")
+    earlier_frontend, request = await start_stream(harness, gateway)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(8)  # The log is adopted meanwhile.
+    closing = request.close_stream(earlier_frontend, 15, 15, is_held=True, has_lost_client=True)
+    earlier_close = asyncio.create_task(closing)
+    await asyncio.sleep(1)
+    gateway.store.is_partitioned = False  # It claims its log again within HANDOVER_DELAY_S.
+    await asyncio.sleep(20)
+    assert not earlier_close.done()
+    gateway.kill()
+    await asyncio.sleep(8)
+    await request.close_stream(later_frontend, 30, 25, is_held=True)
+    await earlier_close
+    assert await list_credits(harness, request) == [25] * 4
+
+
+@simulate
 async def test_member_that_skipped_work_after_the_last_record_is_convicted(harness, gateway):
     frontend, request = await start_stream(harness, gateway)
     harness.members[0].is_wrong = True

@@ -26,6 +26,9 @@ async def test_retry_delay_doubles_only_while_the_model_is_full(monkeypatch, err
     interruption = mock.Mock(StreamInterruptedError, record=None, is_complete=False)
     with pytest.raises(UnavailableError, match="no scheduler has continued the stream"):
         await ContinuedChoice(
-            mock.Mock(request_id="", part_records=[], earlier_record=None), sink, dispatch, lambda: None
+            mock.Mock(request_id="", continuation=None, part_records=[], earlier_record=None),
+            sink,
+            dispatch,
+            lambda: None,
         ).generate(interruption)
     assert [stop - start for start, stop in itertools.pairwise(times_s[:5])] == pytest.approx(expected_delays_s)

@@ -264,12 +264,14 @@ async def test_dispute_that_returns_to_the_fenced_gateway_follows_its_undrawn_re
 
 @simulate
 async def test_dispute_from_a_suspension_of_ledger_version_2_refunds_the_requester(harness, gateway):
-    def create_version_2_remainder(check):
-        remainder = create_remainder(check)
-        return OpenCheck(remainder.job, remainder.opened_at_s, remainder.job_revision, remainder.route)
+    def create_version_2_suspension_check(check):
+        suspension_check = create_suspension_check(check)
+        return OpenCheck(
+            suspension_check.job, suspension_check.opened_at_s, suspension_check.job_revision, suspension_check.route
+        )
 
-    create_remainder = OpenCheck.create_remainder
-    with mock.patch.object(OpenCheck, "create_remainder", create_version_2_remainder):
+    create_suspension_check = OpenCheck.create_suspension_check
+    with mock.patch.object(OpenCheck, "create_suspension_check", create_version_2_suspension_check):
         await suspend_pair(harness, gateway)
     gateway.kill()
     await harness.start_gateway()

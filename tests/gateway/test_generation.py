@@ -1,6 +1,8 @@
 """A request whose client leaves during full verification, whose members are full, or whose replica is slow."""
 
 import asyncio
+import gc
+import weakref
 from unittest import mock
 
 import pytest
@@ -72,6 +74,29 @@ async def test_spare_time_of_a_token_excludes_the_time_before_admission(model):
     chains = mock.MagicMock(start_attempt=start_attempt, admission=admission)
     await Generation(request, model, chains, sink).run(create_billing(), mock.AsyncMock())
     assert spare_times_s == pytest.approx([2.1 - 0.75, 2.4 - 1.0])
+
+
+@run_in_virtual_time
+async def test_ended_request_does_not_refer_to_its_resumable_attempt(model):
+    """The attempt refers to the request. A busy gateway collects such a cycle only after minutes."""
+    admission, attempts = AdmissionControl(Deadlines()), weakref.WeakSet()
+    request = GenerationRequest("request", "account", model.manifest, [1], 1, Sampling())
+    admission.admit_request(request, model)
+    sink = mock.Mock(is_buffered=False, is_ready=None, end_output=mock.AsyncMock(), watch_sent_count=lambda: None)
+
+    async def start_attempt(_model, _request, _token_ids, _members, _failure_count, handle_token, *_):
+        attempt = mock.Mock(ended=asyncio.Future(), committed_count=1, issued_at_s=0.0, members=[])
+        attempts.add(attempt)
+        handle_token(attempt, 7)
+        attempt.ended.set_result(None)
+        return attempt
+
+    chains = mock.MagicMock(start_attempt=start_attempt, admission=admission)
+    await (generation := Generation(request, model, chains, sink)).run(create_billing(), mock.AsyncMock())
+    chains.reset_mock()
+    sink.reset_mock()
+    gc.collect()  # Mocks are cycles.
+    assert generation.token_ids == [7] and not attempts
 
 
 class FullChain:

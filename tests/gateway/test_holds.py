@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.errors import OverloadedError, ShardexError
+from shardex.errors import LeaseExpiredError, OverloadedError, ShardexError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER, NO_EVENT_ID, ChoiceCursor, ResponseCursor
 from shardex.gateway.frontend.scheduler_links import SUSPECT_HEARTBEAT_COUNT, SchedulerLink
@@ -17,6 +17,7 @@ from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.request import Continuation
 from shardex.gateway.scheduler.serving import holds
 from shardex.gateway.scheduler.serving.hold import Hold
+from shardex.gateway.scheduler.serving.hold_log import HoldLog
 from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import connect_in_memory
@@ -236,7 +237,7 @@ async def test_resumed_stream_has_each_token_once_and_pays_for_each_once(seed, h
 @pytest.mark.parametrize(
     ("target", "name", "replacement"),
     [
-        (Hold, "_log_tokens", lambda _: None),
+        (HoldLog, "_add_tokens_message", lambda _: None),
         (ChoiceCursor, "add_id", lambda self, events, position: self._format % (events, position)),
         (Hold, "close_sink_if_due", lambda self: self.sink and self.sink.expire()),
         (holds.Holds, "expire_holds", lambda _: None),
@@ -340,3 +341,53 @@ async def test_hold_is_evicted_before_a_request_is_refused_once_its_client_had_t
         kinds = {each.stream_id: each.failure_kind for each in received}
         assert kinds[3] is messages.FailureKind.TEMPORARY, "the front end must try again"
         assert is_held(server, attached_key) and not is_held(server, held_key)
+
+
+@run_in_virtual_time
+async def test_hold_does_not_expire_while_the_lease_has():
+    with start_scheduler() as (server, open_stream, _):
+        key, server._node.trust.has_lease = await open_stream(), False
+        await asyncio.sleep(90)
+        server._node.trust.has_lease = True
+        await asyncio.sleep(29)
+        assert is_held(server, key)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@run_in_virtual_time
+async def test_failed_stream_keeps_its_paid_tokens_for_one_front_end_unless_a_lost_one_may_pay_more(is_closed):
+    with start_scheduler() as (server, open_stream, _):
+        key = await open_stream(is_detached=False)
+        (first,), sink = server._frontends, server._engine.generate.call_args.args[1]
+        for token_id in 1, 2, 9, 9:
+            sink.add_token(token_id)
+        sink.discard_tokens(2)
+        for token_id in 3, 4, 5:
+            sink.add_token(token_id)
+        server.handle_message(first, messages.AcknowledgeTokens([0], [3], [3], [3]))
+        sink.abort(LeaseExpiredError("no lease"))
+        server.handle_message(second := mock.Mock(peer_id="second", is_closed=False), messages.AttachStream(7, key))
+        assert is_held(server, key) and second.send.call_args.args == (messages.FenceStream(7),)
+        if is_closed:
+            server.handle_message(first, messages.CloseStream(0, 3, False, True))
+        else:
+            server._expire_streams(server._frontends[first], "the front end was silent")
+        await asyncio.sleep(0.001)
+        assert is_held(server, key) == is_closed and not server.open_count
+        if is_closed:
+            server.handle_message(second, messages.AttachStream(8, key))
+            (attached,) = second.send.call_args.args
+            assert attached.continuation.token_ids == [1, 2, 3] and attached.continuation.paid_count == 3
+            assert list(map(type, attached.messages)) == [messages.StreamResult] and not is_held(server, key)
+
+
+@run_in_virtual_time
+async def test_refused_continuation_adds_no_hold():
+    with start_scheduler() as (server, _, _):
+        server._engine.admission.require_capacity.side_effect = OverloadedError("full")
+        key, continuation = messages.HoldKey(b"key", b"", 0), Continuation("request", [1], 1, 1, [])
+        fields = "alice", "model", [5], 9, Sampling(), False, False, False, [], None, [], continuation
+        server.handle_message(frontend := mock.Mock(peer_id="first"), messages.OpenStream(7, *fields, hold=key))
+        await asyncio.sleep(0.001)
+        server.handle_message(frontend, messages.CloseStream(7, 1, False))
+        assert not is_held(server, key) and not server.open_count

@@ -134,7 +134,7 @@ async def test_member_answers_a_burst_of_large_fetches(connect_gateway, tmp_path
     spool.reserve(b"ticket", len(TENSOR))
     spool.append_parts([(b"ticket", 1, TENSOR)])
     spool.close_segment()
-    EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool)
+    EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool, {})
     calls = [connection.call(FetchEdge(b"ticket", 1, len(TENSOR)), TIMEOUT_S, len(TENSOR)) for _ in range(BURST_COUNT)]
     assert await asyncio.gather(*calls) == [TENSOR] * BURST_COUNT
 
@@ -146,7 +146,7 @@ async def test_large_edge_reaches_a_replica_without_being_loaded(connect_gateway
     spool = Spool(tmp_path / "spool", 2 * len(tensor))
     spool.reserve(b"ticket", len(tensor))
     spool.append_parts([(b"ticket", 1, tensor[:-1] + bytes([tensor[-1] ^ is_altered]))])
-    EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool)
+    EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool, {})
     receipt = Receipt(b"ticket", "", 1, "member", 1, 1, Sampling(), *[compute_digest(tensor, b"salt")] * 2, b"salt")
     model = SimpleNamespace(layout=SimpleNamespace(get_edge_size_bytes=lambda *_: len(tensor)))
     directory = SimpleNamespace(get_member=lambda _: SimpleNamespace(connection=to_member, call=to_member.call))

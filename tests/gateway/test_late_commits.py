@@ -185,7 +185,7 @@ async def test_restarted_provisional_check_does_not_end_the_final_checks_dispute
 
 
 @simulate
-async def test_adopted_provisional_check_does_not_replace_the_final_checks_remainder(harness, gateway):
+async def test_adopted_provisional_check_does_not_replace_the_final_checks_suspension_check(harness, gateway):
     (await dispute_final_job_after_an_honest_prefix(harness, gateway)).kill()
     await asyncio.sleep(2 * ADOPTION_DELAY_S)
     gateway.kill()

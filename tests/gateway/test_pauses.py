@@ -41,7 +41,7 @@ async def run_admission():
 
 async def admit_request(admission, model, prompt_token_count=24):
     request = GenerationRequest(object(), "account", model.manifest, [1] * prompt_token_count, 2, Sampling())
-    await admission.recovery.wait_for_admission(lambda: admission.admit_request(request, model))
+    await admission.wait_for_admission(lambda: admission.admit_request(request, model))
     return request
 
 

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from shardex.chain.ticket import Ticket
 from shardex.gateway.request import Continuation, GenerationRequest
 from shardex.gateway.scheduler.committed import CommittedAttempt
-from shardex.gateway.scheduler.running.pricing import (
+from shardex.gateway.scheduler.pricing import (
     compute_fee,
     compute_max_credit,
     get_cached_token_count,

@@ -9,12 +9,13 @@ import pytest
 from shardex.chain.messages import FetchPrefix
 from shardex.chain.ticket import Ticket
 from shardex.errors import NotFoundError, UnavailableError
+from shardex.gateway.scheduler.admission.costs import CostModel, Deadlines
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.model.job import Sampling
 from tests.gateway.test_chains import create_chains
 
-TICKET_ID = b"t" * 16
+TICKET_ID, RESUMED_ID = b"t" * 16, b"r" * 16
 
 
 def create_member(name):
@@ -28,17 +29,17 @@ def create_member(name):
 class Failover:
     """Member "r" replaces "b", the second of "abcd", after 300 positions."""
 
-    def __init__(self, model):
-        self.source = mock.Mock(model=model, committed_count=300, members=[*map(create_member, "abcd")])
+    def __init__(self, model, committed_count=300):
+        self.source = mock.Mock(model=model, committed_count=committed_count, members=[*map(create_member, "abcd")])
         self.source.ticket.ticket_id, self.source.reserved_count = TICKET_ID, 400
         self.members = [self.source.members[0], create_member("r"), *self.source.members[2:]]
         self.attempt = mock.Mock(members=self.members, ended=asyncio.get_running_loop().create_future())
-        node = mock.Mock()
+        self.attempt.ticket.ticket_id, node = RESUMED_ID, mock.Mock()
         self.resumption = Resumption(node, mock.Mock())
         self.resumption.start_resumed(self.source, self.attempt)
         self._handler = node.endpoint.on_request.call_args.args[1]
 
-    async def fetch_holder(self, edge_index=1, position=0, token_count=100, member_id="r", ticket_id=TICKET_ID):
+    async def fetch_holder(self, edge_index=1, position=0, token_count=100, member_id="r", ticket_id=RESUMED_ID):
         request = FetchPrefix(ticket_id, edge_index, position, token_count)
         return (await self._handler(mock.Mock(peer_id=member_id), request))[:1].decode()
 
@@ -55,17 +56,36 @@ async def test_rows_come_from_the_healthy_end_of_an_edge_or_else_from_the_replac
     [
         {"member_id": "b"},
         {"ticket_id": b"other"},
+        {"ticket_id": TICKET_ID},
         {"edge_index": 0},
         {"edge_index": 3},
         {"member_id": "d", "edge_index": 4},
         {"position": 201},
-        {"token_count": 129},
         {"token_count": 0},
     ],
 )
 async def test_member_reads_only_the_committed_rows_of_its_own_edges(model, arguments):
     with pytest.raises(NotFoundError, match="may not read"):
         await Failover(model).fetch_holder(**arguments)
+
+
+async def test_late_fetch_of_a_failed_resumption_leaves_the_rows_to_the_next_one(model):
+    failover = Failover(model)
+    failover.attempt.ended.set_result(UnavailableError("lost"))
+    retry = mock.Mock(members=failover.members, ticket=mock.Mock(ticket_id=b"retry"))
+    failover.resumption.start_resumed(failover.source, retry)
+    await asyncio.sleep(0)
+    with pytest.raises(NotFoundError, match="may not read"):
+        await failover.fetch_holder()
+    assert await failover.fetch_holder(ticket_id=b"retry") == "a"
+    assert failover.members[0].connection.call.call_args.args[0].ticket_id == TICKET_ID
+
+
+async def test_one_fetch_is_limited(model):
+    failover = Failover(model, committed_count=model.layout.fetch_token_count + 1)
+    with pytest.raises(NotFoundError, match="may not read"):
+        await failover.fetch_holder(token_count=model.layout.fetch_token_count + 1)
+    assert await failover.fetch_holder(token_count=model.layout.fetch_token_count) == "a"
 
 
 async def test_rows_are_supplied_once_and_only_while_the_attempt_runs(model):
@@ -93,6 +113,21 @@ async def test_failover_recomputes_every_block_if_caches_cannot_be_reused(model,
     failover.source.members[1].connection = None
     setattr(failover.source.members[index], attribute, value)
     assert failover.resumption.can_resume(failover.source, failover.members) == expected
+
+
+@pytest.mark.parametrize(
+    ("committed_count", "replaced_count", "relayed_job_count", "expected"),
+    [(1400, 1, 0, True), (1400, 1, 1, True), (1400, 1, 100, False), (1400, 4, 0, False), (28, 1, 0, False)],
+)
+async def test_small_model_resumes_if_that_is_cheaper_and_no_member_is_a_suspect(
+    model, committed_count, replaced_count, relayed_job_count, expected
+):
+    failover = Failover(model, committed_count)
+    failover.source.ticket.is_retained = False
+    members = [*map(create_member, "wxyz"[:replaced_count]), *failover.source.members[replaced_count:]]
+    members[-1].relayed_job_count = relayed_job_count
+    costs = CostModel(model.layout, Deadlines())
+    assert failover.resumption.should_resume(failover.source, members, costs) == expected
 
 
 async def hand_over(attempt, members, offering_members):

@@ -277,6 +277,15 @@ def test_standbys_share_a_backlog_of_prompts_over_links_that_were_opened_ahead(m
     assert not any(router.create_route("model", standbys, False, False).relayed_edges[1:-1])
 
 
+@pytest.mark.parametrize(("job_count", "chain_count"), [(18, 2), (90, 3)])
+def test_second_standbys_form_a_chain_only_if_the_first_do_not_suffice(model, job_count, chain_count):
+    router, directory = create_router(1)
+    add_standbys(directory, [*range(BLOCK_COUNT)] * 2)
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
+    counts = count_routes(router, model.layout, job_count, 1500, is_waiting=True, prompt_s=0.02)
+    assert len(set(itertools.chain(*counts))) == len(counts) * BLOCK_COUNT == chain_count * BLOCK_COUNT
+
+
 def test_standby_chain_has_the_holder_of_a_block_without_a_standby_and_no_member_that_unloaded_its_block():
     router, directory = create_router(1)
     holders, standbys = list(directory.members.values()), add_standbys(directory, [0, 2, 3])
@@ -317,3 +326,25 @@ def test_jobs_stay_with_one_of_two_standbys_for_as_long_as_their_holder_is_absen
     (detour,) = count_routes(router, model.layout, 5)
     clock.now_s += MIN_STANDBY_DURATION_S
     assert list(count_routes(router, model.layout, 5)) == [detour]
+
+
+def test_streams_of_a_lost_holder_all_fail_over_to_its_less_loaded_standby():
+    router, directory = create_router(1)
+    holders, (busy_standby, standby) = list(directory.members.values()), add_standbys(directory, [1, 1])
+    holders[1].is_unresponsive, busy_standby.load.memory_bytes = True, 5
+    for standby.load.memory_bytes in range(10):
+        assert router.select_members(JOB, holders) == [holders[0], standby, *holders[2:]]
+
+
+@pytest.mark.parametrize("is_lost_first", [False, True])
+def test_chain_that_runs_on_a_standby_shares_a_surge_with_the_other_standbys(model, is_lost_first):
+    router, directory = create_router(1)
+    add_standbys(directory, [0, 1, 1, 2, 3])
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
+    if not is_lost_first:
+        count_routes(router, model.layout, 20, prompt_s=0.05)
+    directory.members["1-0"].is_unresponsive = True
+    count_routes(router, model.layout, 1)
+    router.maintain_chains({"model": BLOCK_COUNT}, {})
+    first, second = count_routes(router, model.layout, 90, 1500, is_waiting=True, prompt_s=0.02)
+    assert set(first).isdisjoint(second)

@@ -17,6 +17,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.continuation import ContinuedChoice
+from shardex.gateway.frontend.lag import LagMonitor
 from shardex.gateway.frontend.scheduler_links import SUSPECT_HEARTBEAT_COUNT, SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
@@ -187,15 +188,16 @@ class Simulation:
         return history.record_payment(checkpoint.request_id, checkpoint.continuation, checkpoint.sent_count)
 
     async def _maintain_link(self):
+        lag_monitor = LagMonitor(mock.Mock(local_link=mock.Mock(lag_s=0.0, is_local=True), remote_links=[self.link]))
         while True:
+            self.server.loop_meter.lag_s = float(asyncio.get_running_loop().time() % 10 < 1)
             if self.link._channel is None and self.is_up.is_set():
                 near, far = Endpoint(self, "scheduler", self.link), Endpoint(self, "front end", self.server)
                 near.peer, far.peer = far, near
                 self.link.handle_connect(near)
             if self.link.check_liveness() >= SUSPECT_HEARTBEAT_COUNT:
                 self.link.interrupt_young_streams(lambda _: self.generator.random() < 0.3)
-            if self.link.has_late_reply:
-                self.link.interrupt_youngest_stream(lambda *_: True)
+            lag_monitor.check_lags()
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
 
     async def _inject_faults(self):

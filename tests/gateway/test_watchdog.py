@@ -208,6 +208,37 @@ def test_stream_outwaits_a_pause_as_far_as_it_is_ahead(model, monkeypatch, is_id
     assert delays_s == pytest.approx(expected_s, abs=0.1)
 
 
+def test_paced_stream_that_no_move_would_keep_on_time_outwaits_a_stall(model, monkeypatch):
+    monkeypatch.setattr(Planner, "is_idle", False)
+    monkeypatch.setattr(WaitingAttempt, "issued_count", PROMPT_TOKEN_COUNT + 1)
+    paused_route, stalled_route = ([0.001] * (BLOCK_COUNT - 1) + [delay_s] for delay_s in (100, 1.6))
+    options = {"committed_count": PROMPT_TOKEN_COUNT, "slack_s": 2, "prompt_delay_s": 2.0}
+    assert measure_failover_delays(model, [paused_route], **options) == pytest.approx([2.95], abs=0.1)
+    assert measure_failover_delays(model, [stalled_route], timeout_s=1.9, **options) == [None]
+
+
+@run_in_virtual_time
+async def test_only_as_many_streams_leave_a_silent_member_early_as_its_replacement_can_compute_on_time(
+    model, monkeypatch
+):
+    monkeypatch.setattr(Planner, "is_idle", False)
+    jobs, planner, loop = {}, Planner(Deadlines()), asyncio.get_running_loop()
+    router = types.SimpleNamespace(has_alternative=lambda *_: True)
+    task = asyncio.create_task(Watchdog(types.SimpleNamespace(members={}), router, planner, jobs).run())
+    await asyncio.sleep(20)
+    attempts = [WaitingAttempt(model, [0.001] * (BLOCK_COUNT - 1) + [100], STEADY_PROGRESS) for _ in range(300)]
+    for attempt in attempts:
+        jobs[attempt] = job = planner.create_reservation("model", model.layout, "account", 2000, 0, 1000, loop.time())
+        attempt.members, attempt.committed_count, job.token_count = attempts[0].members, 2000, 1
+        job.admitted_at_s += loop.time() + 2 - job.get_deadline_s()
+    await asyncio.sleep(2)
+    moved_count = sum(attempt.ended.done() for attempt in attempts)
+    assert 0.2 < moved_count * job.prompt.hop_s < 0.8
+    await asyncio.sleep(1.1)
+    assert all(attempt.ended.done() for attempt in attempts)
+    assert not task.done()
+
+
 @pytest.mark.usefixtures("margin_s")
 @pytest.mark.parametrize("prompt_delay_s", [0.0, 0.2])
 def test_prompt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one(model, prompt_delay_s):

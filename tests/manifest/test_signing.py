@@ -16,8 +16,8 @@ from shardex.manifest.schema import (
     Shard,
     SignedManifest,
 )
-from shardex.manifest.signing import sign_manifest, verify_manifest
 from shardex.trust.identity import Identity
+from shardex.trust.manifest_signing import sign_manifest, verify_manifest
 
 IDENTITY = Identity(bytes(32))
 SHARD = Shard("ab" * 32, 100)

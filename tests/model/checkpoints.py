@@ -93,6 +93,8 @@ def write_standin_like(directory: Path, model_type: str):
     (directory / "model.safetensors").unlink()
     layer_count = 5 if model_type in ("glm4_moe", *get_args(RecurrentFamilyName)) else 4
     settings = {"vocab_size": 1024, "num_hidden_layers": layer_count, "max_position_embeddings": 1024}
+    if model_type == "mistral3":
+        return write_mistral3_checkpoint(directory, **settings, rope_theta=1e9)
     return write_checkpoint(directory, create_config(model_type, **settings))
 
 
@@ -130,11 +132,11 @@ def load_mxfp4_checkpoint(directory: Path):
     )
 
 
-def write_mistral3_checkpoint(directory: Path):
+def write_mistral3_checkpoint(directory: Path, **text_settings):
     """Like Mistral Small 3.1, it stores an output head, although `tie_word_embeddings` is true by default."""
-    text = create_config("mistral", num_hidden_layers=8, head_dim=16, sliding_window=None)
+    text = create_config("mistral", **{"num_hidden_layers": 8, "head_dim": 16, "sliding_window": None} | text_settings)
     vision = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
-    settings = {"tie_word_embeddings": False, "image_token_index": VOCABULARY_SIZE}
+    settings = {"tie_word_embeddings": False, "image_token_index": text.vocab_size}
     write_checkpoint(directory, AutoConfig.for_model("mistral3", text_config=text, vision_config=vision, **settings))
     config = json.loads((directory / "config.json").read_text())
     del config["tie_word_embeddings"]

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import gguf
 import numpy as np
+import torch
 from gguf import GGMLQuantizationType as GgufType
 from gguf import TokenType
 
@@ -12,6 +13,7 @@ from shardex.model.standin import write_standin
 from tests.model.checkpoints import create_config, write_checkpoint
 
 GGUF_NAMES = {"qwen3_moe": "qwen3moe", "gpt_oss": "gpt-oss", "glm4_moe": "glm4moe"}
+GGUF_NAMES |= {"qwen3_next": "qwen3next", "qwen3_5_text": "qwen35", "qwen3_5_moe_text": "qwen35moe"}
 KEYS = {
     "block_count": "num_hidden_layers",
     "context_length": "max_position_embeddings",
@@ -25,6 +27,11 @@ KEYS = {
     "expert_count": "num_local_experts",
     "expert_used_count": "num_experts_per_tok",
     "expert_feed_forward_length": "moe_intermediate_size",
+    "expert_shared_feed_forward_length": "shared_expert_intermediate_size",
+    "ssm.conv_kernel": "linear_conv_kernel_dim",
+    "ssm.state_size": "linear_key_head_dim",
+    "ssm.group_count": "linear_num_key_heads",
+    "ssm.time_step_rank": "linear_num_value_heads",
 }
 ROPE_KEYS = {
     "rope.freq_base": "rope_theta",
@@ -44,6 +51,22 @@ def write_source(directory: Path, model_type: str, **settings):
     return write_checkpoint(directory, create_config(model_type, **sizes | settings))
 
 
+def convert_delta_net_tensor(config, name, values):
+    """Return the tensors by their Hugging Face names. Qwen3-Next's projections are split, and Qwen3.5's reordered."""
+    group_count, width = config.linear_num_key_heads, config.linear_num_value_heads * config.linear_value_head_dim
+    if "in_proj_qkvz" in name:
+        sizes = [config.linear_key_head_dim] * 2 + [width // group_count] * 2
+        *parts, gates = (each.flatten(0, 1) for each in values.unflatten(0, (group_count, -1)).split(sizes, 1))
+        return {name.replace("qkvz", "qkv"): torch.cat(parts), name.replace("qkvz", "z"): gates}
+    values = -values.exp() if name.endswith("A_log") else values.squeeze()
+    if config.model_type != "qwen3_next" and ".norm" not in name:
+        rows = (values := values.clone()).T if "out_proj" in name else values
+        rows = rows[-width:]  # Queries and keys precede the values.
+        groups = rows.unflatten(0, (group_count, config.linear_num_value_heads // group_count, -1))
+        rows[:] = groups.transpose(0, 1).flatten(0, 2).clone()
+    return {name.replace("dt_bias", "dt_proj.bias"): values}
+
+
 def convert_tensors(oracle):
     """Return float32 values by GGUF name."""
     config, tensors = oracle.config, {}
@@ -57,6 +80,10 @@ def convert_tensors(oracle):
             else:
                 parts = (rows[:, ::2], rows[:, 1::2]) if is_transposed else rows.chunk(2, 1)
                 tensors |= {f"{prefix}.gate_proj.{kind}": parts[0], f"{prefix}.up_proj.{kind}": parts[1]}
+        elif ".linear_attn." in name:
+            tensors |= convert_delta_net_tensor(config, name, values)
+        elif name.endswith("norm.weight") and hasattr(config, "linear_num_key_heads"):
+            tensors[name] = values + 1
         elif config.model_type == "llama" and (".q_proj" in name or ".k_proj" in name):
             tensors[name] = values.unflatten(0, (-1, 2, config.head_dim // 2)).transpose(1, 2).flatten(0, 2)
         elif name != "lm_head.weight" or not config.tie_word_embeddings:
@@ -73,6 +100,10 @@ def create_metadata(directory: Path, config):
     values |= {key: rope.get(setting) for key, setting in ROPE_KEYS.items() if rope["rope_type"] == "yarn"}
     values["rope.freq_base"] = float(rope["rope_theta"])
     values["rope.dimension_count"] = int(config.head_dim * rope.get("partial_rotary_factor", 1))
+    if head_count := values["ssm.time_step_rank"]:
+        values["ssm.inner_size"] = head_count * config.linear_value_head_dim
+        values["attention.recurrent_layers"] = [each == "linear_attention" for each in config.layer_types]
+        values["expert_count"] = getattr(config, "num_experts", None)
     model = json.loads((directory / "tokenizer.json").read_text())["model"]
     padding = [f"[PAD{index}]" for index in range(len(model["vocab"]), config.vocab_size)]
     kinds = [TokenType.CONTROL] * 3 + [TokenType.NORMAL] * (len(model["vocab"]) - 3) + [TokenType.UNUSED] * len(padding)
@@ -96,7 +127,7 @@ def write_gguf(path: Path, metadata, tensors, gguf_type=GgufType.F32, **options)
         if key != "general.architecture":
             writer.add_key_value(key, value, gguf.GGUFValueType.get_type(value))
     for name, values in tensors.items():
-        is_matrix = values.ndim > 1 and name.endswith("weight") and "gate_inp" not in name
+        is_matrix = values.ndim > 1 and name.endswith("weight") and "gate_inp" not in name and "conv1d" not in name
         tensor_type = gguf_type if is_matrix else GgufType.F32
         if is_matrix and "_exps" in name and metadata["general.architecture"] == "gpt-oss":
             tensor_type = GgufType.MXFP4

@@ -16,6 +16,7 @@ from shardex.model.checkpoints.packing import PackingOptions, pack_model
 from shardex.model.checkpoints.safetensors_format import read_tensors
 from shardex.model.execution.block import Block
 from shardex.model.execution.drift import Drift
+from shardex.model.execution.matrix import Matrix
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
 from shardex.trust.identity import Identity
@@ -202,15 +203,8 @@ def test_greedy_tokens_of_smollm2_match_through_a_drifting_chain():
     assert not reference.check_tokens(prompt_ids, [*expected[:-1], expected[-1] + 1], Sampling())
 
 
-_EXCEEDS_FLOOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="selftest-fails-on-sensitive-block")
-
-
 @pytest.mark.parametrize(
-    ("model_type", "drift_seed"),
-    [
-        *((name, 0 if name == "qwen3_5_text" else None) for name in FAMILY_SETTINGS),
-        pytest.param("qwen3_5_text", 24, marks=_EXCEEDS_FLOOR),
-    ],
+    ("model_type", "drift_seed"), [*((name, None) for name in FAMILY_SETTINGS), ("qwen3_5_text", 24)]
 )
 def test_quantized_family_passes_its_selftest(tmp_path, monkeypatch, model_type, drift_seed):
     if drift_seed is not None:
@@ -223,7 +217,26 @@ def test_quantized_family_passes_its_selftest(tmp_path, monkeypatch, model_type,
     for index in (0, 3):
         file = packed.files[manifest.blocks[index].file.path]
         blocks = [Block(manifest, index, read_tensors(file.read(0, file.size_bytes)), drift) for drift in (1e-6, 0)]
-        assert not check_block(*blocks, first_seed=0).failure
+        result = check_block(*blocks, first_seed=0)
+        assert not result.failure
+        assert (drift_seed, index) != (24, 0) or result.max_score > result.tolerance_floor  # A sensitive position.
+
+
+@pytest.mark.parametrize("error", [1e-3, 0.3])
+def test_selftest_fails_a_machine_whose_kernels_agree_with_themselves_but_not_with_float64(
+    tmp_path, monkeypatch, error
+):
+    """Only the float64 products read panels. So every use of the kernels differs from them, also in a noisy run."""
+
+    def read_other_panels(matrix, *arguments):
+        weights = read_panels(matrix, *arguments)
+        return weights * np.random.default_rng(0).choice([1 - error, 1 + error], weights.shape).astype(weights.dtype)
+
+    write_checkpoint(tmp_path, create_config("qwen3_5_text"))
+    manifest, tensors = open_model(tmp_path, 4, kv_dtype="int16")
+    block, read_panels = Block(manifest, 1, tensors), Matrix._read_panels
+    monkeypatch.setattr(Matrix, "_read_panels", read_other_panels)
+    assert "above tolerance" in check_block(block, block, first_seed=0).failure
 
 
 @pytest.mark.parametrize("type_key", ["rope_type", "type"])

@@ -1,5 +1,6 @@
 """A GGUF file is published with its own values, settings and tokenizer, or refused by name."""
 
+import itertools
 import random
 
 import gguf
@@ -13,9 +14,11 @@ from shardex.model.checkpoints import hub
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.packing import PackingOptions, pack_model
 from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.execution.rope import compute_frequencies
+from shardex.model.job import JobInput, Sampling
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, join_mxfp4_groups, widen_values
-from shardex.model.reference import open_model
+from shardex.model.reference import encode_tokens, open_model
 from shardex.trust.identity import Identity
 from tests.model.gguf_files import convert_tensors, create_metadata, write_gguf, write_source
 
@@ -58,6 +61,42 @@ def test_published_model_equals_the_original(tmp_path, model_type):
             assert_mxfp4_equal(tensors, expected, name)
         elif not name.endswith("_scales"):
             np.testing.assert_array_equal(tensors[name], values, name)
+
+
+def create_recurrent_source(directory, model_type, value_size=32):
+    sizes = {"linear_num_value_heads": 6, "linear_value_head_dim": value_size, "head_dim": 32}
+    sizes |= (
+        {} if model_type == "qwen3_5_text" else {"moe_intermediate_size": 32, "shared_expert_intermediate_size": 32}
+    )
+    return create_source(directory, model_type, **sizes)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "is_merged"),
+    [("qwen3_next", False), ("qwen3_5_moe_text", False), ("qwen3_5_text", False), ("qwen3_5_text", True)],
+)
+def test_recurrent_model_computes_the_states_of_the_original(tmp_path, model_type, is_merged):
+    metadata, tensors = create_recurrent_source(tmp_path, model_type)
+    pairs = {"attn_qkv_gate": ("attn_qkv", "attn_gate"), "ssm_beta_alpha": ("ssm_beta", "ssm_alpha")}
+    for index, (name, parts) in itertools.product((0, 1, 2, 4), pairs.items()) if is_merged else ():
+        tensors[f"blk.{index}.{name}.weight"] = np.vstack([tensors.pop(f"blk.{index}.{each}.weight") for each in parts])
+    write_gguf(tmp_path / "model.gguf", metadata, tensors | {"blk.5.nextn.enorm.weight": np.ones(96, np.float32)})
+    models = (open_model(each, 1) for each in (resolve_model_directory(str(tmp_path / "model.gguf")), tmp_path))
+    job = JobInput(encode_tokens(range(100, 110)), 1, Sampling())
+    states, expected = (Block(manifest, 0, values).compute_states([job], np.dtype("f8")) for manifest, values in models)
+    np.testing.assert_allclose(states, expected, atol=1e-3)
+
+
+@pytest.mark.parametrize(("value_size", "dtype", "tolerance"), [(32, Q4_DTYPE, 0), (16, Q8_DTYPE, 0.003)])
+def test_reordered_columns_keep_their_groups_unless_a_group_spans_heads(tmp_path, value_size, dtype, tolerance):
+    metadata, tensors = create_recurrent_source(tmp_path, "qwen3_5_text", value_size)
+    write_gguf(tmp_path / "model.gguf", metadata, tensors, GgufType.Q4_0)
+    published = pack_file(tmp_path / "model.gguf")[2]["model.layers.0.linear_attn.out_proj.weight"]
+    stored = gguf.dequantize(gguf.quantize(tensors["blk.0.ssm_out.weight"], GgufType.Q4_0), GgufType.Q4_0)
+    assert published.dtype == dtype
+    assert (
+        np.abs(widen_values(published) - stored.reshape(96, 3, 2, -1).swapaxes(1, 2).reshape(96, -1)).max() <= tolerance
+    )
 
 
 def assert_mxfp4_equal(tensors, expected, name):

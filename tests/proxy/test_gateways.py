@@ -12,7 +12,10 @@ from tests.virtual_time import run_in_virtual_time
 
 
 class Gateways:
-    """Each URL has a state: `up`, `slow`, `unready`, `hung`, `down`, `draining`, `crashing` or an HTTP status."""
+    """Each URL has a state: `up`, `slow`, `unready`, `hung`, `down`, `draining`, `crashing` or an HTTP status.
+
+    One that is `exiting` crashes once, and is `down` from that instant.
+    """
 
     def __init__(self, **states):
         self.states, self.requests = states, []
@@ -32,7 +35,8 @@ class Gateways:
                 await asyncio.sleep(0.5)
                 await self._wait_if_hung(gateway.url)
                 gateway.silent_tick_count = 0  # A token has arrived.
-            if self.states[gateway.url] == "crashing":
+            if (state := self.states[gateway.url]) in ("crashing", "exiting"):
+                self.states[gateway.url] = "down" if state == "exiting" else state
                 raise DisconnectedError(gateway.url)
             await self._wait_if_hung(gateway.url)
             return 200
@@ -132,16 +136,16 @@ async def test_refusal_of_a_new_request_is_not_multiplied(status, is_repeatable,
 
 
 @pytest.mark.parametrize("state", ["down", 503, 429])
-@pytest.mark.parametrize("outage_s", [20, 40])
+@pytest.mark.parametrize("outage_s", [20, 40, 140, 160])
 @run_in_virtual_time
 async def test_interrupted_request_keeps_trying_for_as_long_as_it_is_held(state, outage_s):
-    async with open_gateways(a="crashing", b=state) as gateways:
+    async with open_gateways(a="exiting", b=state) as gateways:
         loop, status = asyncio.get_running_loop(), None
-        loop.call_later(1.0001, gateways.states.update, {"a": "down"})
         loop.call_later(outage_s, gateways.states.update, {"b": "up"})
         with contextlib.suppress(ConnectError):
             status = await gateways.send_request(duration_s=1)
-        assert (status == 200) == (outage_s < 30) and len(gateways.requests) < 50
+        assert (status == 200) == (outage_s < (30 if state == "down" else 150))
+        assert len(gateways.requests) < 50 + max(0, outage_s - 30)
 
 
 @run_in_virtual_time

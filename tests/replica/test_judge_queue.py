@@ -6,12 +6,14 @@ import threading
 import tracemalloc
 import weakref
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
+from shardex.chain.checks import JudgeProbe
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.model.checkpoints.packing import pack_model, read_block_file
 from shardex.model.checkpoints.safetensors_format import read_tensors
@@ -19,7 +21,9 @@ from shardex.model.execution.block import Block
 from shardex.model.standin import write_standin
 from shardex.replica import judge_queue
 from shardex.replica.judge_queue import Claim, JudgeQueue, compute_claim_key
+from shardex.replica.judging import Judge
 from shardex.trust.identity import Identity
+from tests.virtual_time import run_in_virtual_time
 
 
 class Model:
@@ -143,6 +147,74 @@ async def test_oldest_claim_of_a_block_is_judged_first(model, queue):
     assert outputs == [claims[index].output for index in (1, 2, 0)]
 
 
+async def test_probe_does_not_wait_for_a_backlog_of_checks(model, queue, monkeypatch):
+    monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 1)
+    node, probe = mock.Mock(), model.create_claim(1, 100)
+    node.registry.get_manifest.return_value = model.manifest
+    node.config.get_check_memory_limit_bytes.return_value = 1 << 40
+    backlog = asyncio.create_task(
+        queue.judge_claims([model.create_claim(1, seed)._replace(age_s=5) for seed in range(20)])
+    )
+    await Judge(node, queue, mock.Mock()).answer_probe(
+        None, JudgeProbe(model.manifest.manifest_id, 1, 100, probe.output)
+    )
+    assert queue.judged_count < 10
+    await backlog
+
+
+class SharedCore:
+    """A queue of one thread, whose running batches of one claim each divide a core on the virtual clock."""
+
+    def __init__(self, model, monkeypatch, batch_duration_s):
+        monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 1)
+        self.manifest_ids, self.running_count, self.max_running_count = [], 0, 0
+        self._claim, self._batch_duration_s = model.create_claim(1, 0), batch_duration_s
+        self._queue = JudgeQueue(self._hold_block, 1, 1 << 30)
+        self._queue._compute_results = self._compute_results
+
+    def start_claims(self, manifest_id, count, age_s=0.0):
+        manifest = SimpleNamespace(manifest_id=manifest_id, content=self._claim.manifest.content)
+        claims = [self._claim._replace(key=os.urandom(8), manifest=manifest, age_s=age_s) for _ in range(count)]
+        return asyncio.create_task(self._queue.judge_claims(claims))
+
+    @contextlib.asynccontextmanager
+    async def _hold_block(self, manifest, *_):
+        if manifest.manifest_id.startswith("downloading"):
+            await asyncio.sleep(60)
+        yield
+
+    async def _compute_results(self, block, layout, claims):
+        self.manifest_ids.append(claims[0].manifest.manifest_id)
+        self.running_count += 1
+        self.max_running_count = max(self.max_running_count, self.running_count)
+        for _ in range(10):
+            await asyncio.sleep(self.running_count * self._batch_duration_s / 10)
+        self.running_count -= 1
+        return [b""]
+
+
+@run_in_virtual_time
+async def test_model_with_the_oldest_claims_gets_most_batches_but_not_all(model, monkeypatch):
+    core = SharedCore(model, monkeypatch, batch_duration_s=0.1)
+    await asyncio.gather(core.start_claims("old", 20, age_s=10), *(core.start_claims(each, 20) for each in "abc"))
+    assert core.manifest_ids[:16].count("old") >= 12 and set(core.manifest_ids[:16]) == {"old", *"abc"}
+
+
+@run_in_virtual_time
+async def test_batches_that_exceed_the_time_slice_do_not_start_a_thread_per_model(model, monkeypatch):
+    core = SharedCore(model, monkeypatch, batch_duration_s=1.2 * judge_queue.TIME_SLICE_S)
+    await asyncio.gather(*(core.start_claims(str(index), 10) for index in range(20)))
+    assert 1 < core.max_running_count <= 4
+
+
+@run_in_virtual_time
+async def test_batch_that_waits_for_its_block_holds_no_core(model, monkeypatch):
+    core = SharedCore(model, monkeypatch, batch_duration_s=0.1)
+    downloads = [core.start_claims(f"downloading-{index}", 1, age_s=10) for index in range(8)]
+    await asyncio.wait_for(core.start_claims("loaded", 1), 0.2)
+    await asyncio.gather(*downloads)
+
+
 async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model, queue, monkeypatch):
     monkeypatch.setattr(judge_queue, "MAX_BATCH_DELAY_S", 0)
     claim = model.create_claim(1, 0)._replace(
@@ -207,14 +279,15 @@ async def test_failure_to_load_is_raised_and_not_cached(model, queue):
 
 
 async def test_frequent_batches_of_a_model_wait_less(model, queue, monkeypatch):
-    delays_s, sleep, now_s = [], asyncio.sleep, 100.0
+    loop, now_s = asyncio.get_running_loop(), 100.0
     monkeypatch.setattr(judge_queue, "get_monotonic_s", lambda: now_s)
-    monkeypatch.setattr(asyncio, "sleep", lambda delay_s: delays_s.append(delay_s) or sleep(0))
+    monkeypatch.setattr(loop, "call_later", call_later := mock.Mock(wraps=loop.call_later))
     for seed, (block_index, idle_s) in enumerate([(1, 0), (1, 0), (2, 0), (1, 4)]):
         now_s += idle_s
         await queue.judge_claims([model.create_claim(block_index, seed)])
     longest_s, shortest_s = judge_queue.MAX_BATCH_DELAY_S, judge_queue.MIN_BATCH_DELAY_S
-    assert list(filter(None, delays_s)) == [longest_s, shortest_s, shortest_s, longest_s]
+    delays_s = [call.args[0] for call in call_later.call_args_list if call.args[1] == queue._end_delay]
+    assert delays_s == [longest_s, shortest_s, shortest_s, longest_s]
 
 
 async def test_large_check_leaves_room_for_only_the_first_call(model):

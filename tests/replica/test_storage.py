@@ -15,7 +15,6 @@ from shardex.cluster.processes import PortAllocator
 from shardex.coordinator import redundancy, settler_process
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.health import HealthMonitor
-from shardex.manifest.signing import sign_manifest
 from shardex.node import evidence, publishing
 from shardex.node.loading import read_file
 from shardex.node.replication import GetHoldings, GetRedundancy, Redundancy, ReplicateModel
@@ -28,6 +27,7 @@ from shardex.replica.storage import ReplicaStorage
 from shardex.store.sqlite import SqliteStore
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
+from shardex.trust.manifest_signing import sign_manifest
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.coordinator.test_settler_process import find_settler
 from tests.replica.harness import list_shard_names

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import ssl
 import sys
+import tracemalloc
 
 import msgspec
 import pytest
@@ -45,6 +46,10 @@ class Generate(Request[bytes]):
 
 class Hang(Request[None]):
     pass
+
+
+class Keep(Request[int]):
+    payload: bytes
 
 
 async def generate_bytes(_, request):
@@ -99,6 +104,24 @@ async def test_frames_split_at_every_byte_are_reassembled(server, create_credent
     _, writer = await send_raw_bytes(server, create_credentials(Role.MEMBER), [bytes([byte]) for byte in stream])
     assert [await server.notes.get() for _ in range(3)] == [b"\0", b"\1", b"\2"]
     writer.close()
+
+
+async def test_waiting_handler_holds_one_copy_of_its_request(server, client):
+    async def measure_memory(_, request):
+        await asyncio.sleep(0)
+        filters = [
+            tracemalloc.Filter(False, "*/calls.py"),
+            tracemalloc.Filter(False, "*/file_buffer.py"),
+        ]  # The sender.
+        return sum(each.size for each in tracemalloc.take_snapshot().filter_traces(filters).traces)
+
+    server.on_request(Keep, measure_memory, Role.MEMBER)
+    connection, request = await client.connect("127.0.0.1", server.port), Keep(bytes(4 << 20))
+    tracemalloc.start()
+    try:
+        assert 1 <= await connection.call(request, TIMEOUT_S) / len(request.payload) < 1.5
+    finally:
+        tracemalloc.stop()
 
 
 async def test_error_keeps_its_type_across_a_call(server, client):
@@ -271,18 +294,14 @@ async def test_message_flood_is_throttled_across_connections_and_loses_nothing(s
         connection.close()
 
 
-@pytest.mark.parametrize("protocol", ["shardex/1", "shardex/2", "shardex/3"])
-async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_credentials, protocol):
-    context = create_context(create_credentials(Role.MEMBER), is_server=False)
-    context.set_alpn_protocols([protocol])
-    reader, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context, server_hostname="")
-    writer.write(encode_frame(msgspec.msgpack.encode([Note(b""), ["Call", 7, ["RenewLease", b""]]])))
-    ((name, call_id, _, text),) = msgspec.msgpack.decode(
-        await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
-    )
-    assert (name, call_id) == ("Failure", 7) and "upgrade shardex" in text
-    assert not server.connections and server.notes.empty()
-    writer.close()
+async def test_nodes_of_different_protocols_do_not_connect(server, client):
+    (await client.connect("127.0.0.1", server.port)).close()
+    await wait_until(lambda: not server.connections)
+    for context in client._contexts.values():
+        context.set_alpn_protocols(["shardex/3"])
+    with pytest.raises(UnavailableError, match="upgrade the older node"):
+        await client.connect("127.0.0.1", server.port)
+    assert not server.connections
 
 
 async def test_dial_that_times_out_after_its_handshake_leaves_no_connection(server, client, monkeypatch):

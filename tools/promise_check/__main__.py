@@ -20,6 +20,7 @@ from promise_check.interface import run_interface, run_long_prompts, run_malform
 from promise_check.leases import run_signed_leases
 from promise_check.network import enter_namespace
 from promise_check.report import Report
+from promise_check.resumptions import run_resumptions
 from promise_check.sites import run_sites
 from promise_check.spares import run_spare_replicas
 from promise_check.takeovers import run_takeovers
@@ -55,6 +56,8 @@ SCENARIOS = {
     "spare-replicas": run_spare_replicas,
     "sites": run_sites,
     "signed-leases": run_signed_leases,
+    "resumptions": functools.partial(run_resumptions, has_cheaters=False),
+    "resumptions-with-cheaters": functools.partial(run_resumptions, has_cheaters=True),
 }
 NETWORK_SCENARIO_NAMES = {"sites", "signed-leases"}
 CONCURRENT_SCENARIO_COUNT = 3

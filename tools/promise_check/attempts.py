@@ -51,6 +51,7 @@ class Attempt:
     prompt_token_count: int
     member_ids: list[str]
     relayed_edges: list[bool]
+    source_id: str  # Of the attempt that it resumes, or empty.
     started_at_s: float
     last_step_at_s: float = 0.0  # Up to LOG_INTERVAL_S early.
     prompt_key: tuple[int, ...] = ()
@@ -87,7 +88,8 @@ class Attempts:
 
     def __init__(self, directory: Path, epochs: dict[str, Epoch]) -> None:
         self._epochs = epochs
-        events = [json.loads(line) for line in (directory / "attempts.jsonl").read_text().splitlines()]
+        *lines, _ = (directory / "attempts.jsonl").read_text().split("\n")  # A member may be writing the last one.
+        events = list(map(json.loads, lines))
         row_size_bytes = min(each["output_size_bytes"] for each in events if each.get("output_size_bytes"))
         self._attempts: dict[str, Attempt] = {}
         for event in events:
@@ -102,6 +104,9 @@ class Attempts:
         self._attempts_by_prompt: dict[tuple[int, ...], list[Attempt]] = collections.defaultdict(list)
         for attempt in self._attempts.values():
             self._attempts_by_prompt[attempt.prompt_key].append(attempt)
+
+    def list_all(self) -> list[Attempt]:
+        return list(self._attempts.values())
 
     def list_attempts(self, exchange: Exchange) -> list[Attempt]:
         """It omits those whose first member keeps no log."""

@@ -163,7 +163,9 @@ class AttemptLogger(Behavior):
 
     def start_job(self, job: Job) -> Block:
         names = ("manifest_id", "prompt_token_count", "member_ids", "relayed_edges")
-        self._log_event(job.ticket.ticket_id, ticket={name: getattr(job.ticket, name) for name in names})
+        ticket = {name: getattr(job.ticket, name) for name in names}
+        source_id = job.ticket.prefix_ticket_id.hex() if job.ticket.is_resumed else ""
+        self._log_event(job.ticket.ticket_id, ticket=ticket | {"source_id": source_id})
         return job.block
 
     def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:

@@ -230,6 +230,12 @@ class _Scenario:
         if "gateway" in fault.roles and "coordinator" not in fault.roles:
             self._requests.create_task(self._check_takeover(name, model_name, (index + 1) % GATEWAY_COUNT))
         await asyncio.sleep(fault.duration_s)
+        if fault.signal_number == signal.SIGTERM:  # The gateway must finish its streams before it exits.
+
+            async def have_ended() -> bool:
+                return all(stream.ended_at_s for stream in (*old_streams, *streams))
+
+            await wait_until(have_ended, OLD_STREAM_TIMEOUT_S)
         await asyncio.gather(*(restore_node(coop, node, fault.signal_number) for node in nodes))
         is_recovered = await wait_until(functools.partial(has_recovered, self.client), RECOVERY_TIMEOUT_S)
         self.report.check_condition(f"{name}: recovery ({time.monotonic() - started_at_s:.1f} s)", is_recovered)

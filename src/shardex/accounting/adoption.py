@@ -64,10 +64,10 @@ async def read_adoption(store: Store, suspect: Suspect) -> Adoption:
     return Adoption(suspect, entries, limit_checks(check for _, check in entries), index)
 
 
-async def append_adoption(appender: LogAppender, adoption: Adoption) -> list[OpenCheck]:
+async def append_adoption(appender: LogAppender, adoption: Adoption) -> list[OpenCheck] | None:
     """Fence the suspect, return its allowances, and move its oldest open checks to `appender`'s log, atomically.
 
-    Return the checks moved: none if the suspect wrote again or was adopted meanwhile.
+    Return the checks moved, or None if the suspect wrote again or was adopted meanwhile.
     """
     suspect, entries, oldest_checks, index = adoption
     # A replay must not replace the adopter's final check of a job with the provisional one.
@@ -87,4 +87,4 @@ async def append_adoption(appender: LogAppender, adoption: Adoption) -> list[Ope
     if suspect.head.is_active:
         buckets = index.build_buckets(suspect.writer_id, suspect.head.replay_sequence - 1, suspect.head.sequence)
         updates |= {key: Update(None, bucket) for key, bucket in buckets.items()}
-    return checks if await appender.append_batch(batch, updates) else []
+    return checks if await appender.append_batch(batch, updates) else None

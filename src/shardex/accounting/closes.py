@@ -7,23 +7,28 @@ Two logs must never pay for the same position, so a request has one writer at a 
   The seal is conditional on FENCE_KEY, which every claim of a log rewrites.
 - A process that claims its log again reads the seals first, and drops those requests' records.
 - A close continues the newest record, which is read after the seal. So a repeated close adds nothing.
-- The first seal wins. A scheduler that outlived a front end's stream may have given it to another front end, which then
-  has more tokens. So such a close lets HANDOVER_DELAY_S pass first.
+- The first seal wins. A held stream whose client has left, or whose scheduler has outlived it here, may have another
+  front end, which then has more tokens. So such a close lets HANDOVER_DELAY_S pass first.
+
+While a request's process holds its log, a **lookup** finds out whether it has written the final record. That reads the
+log's whole tail, so the lookups for many clients that leave together could overload the store, which would delay those
+very records. So a close first awaits a connected scheduler's confirmation, and lookups yield to a slow store.
 
 For example, A is paused with a queued record, and is fenced. B seals the request, and closes it. When A wakes, its
 append fails, and it finds the seal. Had A claimed its log first, B's seal would have failed, and A would pay.
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import NoReturn
 
 from shardex.accounting import layout
-from shardex.accounting.history import History
+from shardex.accounting.history import CONCURRENT_SEARCH_COUNT, History
 from shardex.accounting.log import decode_heads
 from shardex.accounting.seals import decode_seal, encode_seal
 from shardex.accounting.writer import LedgerWriter
@@ -43,6 +48,10 @@ SEAL_INTERVAL_S = 0.25
 # While the request's process holds its log, lookups are this far apart, and follow only a write of that process.
 LOOKUP_INTERVAL_S = 6.0
 FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
+CONNECTED_LOOKUP_DELAY_S = 45.0  # Likewise for a connected one, which may first hold the stream for 30 s.
+SLOW_LOOKUP_S = 0.25
+LOOKUP_PAUSE_FACTOR = 10  # Of a slow lookup's time.
+MAX_LOOKUP_PAUSE_S = 30.0
 RETRY_DELAY_S = 0.5
 HANDOVER_DELAY_S = 5.0  # Longer than a front end takes to notice a silent scheduler.
 MAX_SEAL_COUNT = 400  # Per transaction.
@@ -57,8 +66,8 @@ class Close:
     locator: str
     created_at_s: float
     is_held: bool = False  # Another front end may attach to the stream.
-    may_be_replaced: bool = False  # It is held, and its scheduler has written since this close began.
-    seal_at_s: float = math.inf  # Of such a close. Finite once the request's process has lost its log.
+    may_be_replaced: bool = False  # It is held, and its client has left or its scheduler has written since.
+    seal_at_s: float = math.inf  # Of such a close. Finite while the request's process does not hold its log.
     has_other_seal: bool = False
     is_final: bool = False  # The request has a final record.
     may_be_sealed: bool = False
@@ -80,15 +89,18 @@ class Close:
     def writer_id(self) -> str:
         return parse_request_id(self.request_id).writer_id
 
-    def observe_running_log(self, head_revision: int) -> None:
-        """Make a lookup due if the request's process may have written its final record."""
+    def observe_running_log(self, head_revision: int, may_look_up: bool) -> bool:
+        """Make a lookup due, and return True, if the request's process may have written its final record."""
+        self.seal_at_s = math.inf  # If the process has claimed its log again, its next loss needs a new delay.
         self.head_revision = self.head_revision or head_revision
         if head_revision != self.head_revision:
             self.may_be_replaced = self.is_held
             self.lookup_at_s = min(self.lookup_at_s, get_monotonic_s() + self.lookup_delay_s)
-        if get_monotonic_s() >= self.lookup_at_s:
-            self.head_revision, self.lookup_at_s, self.lookup_delay_s = head_revision, math.inf, LOOKUP_INTERVAL_S
-            self.is_due.set()
+        if not may_look_up or get_monotonic_s() < self.lookup_at_s:
+            return False
+        self.head_revision, self.lookup_at_s, self.lookup_delay_s = head_revision, math.inf, LOOKUP_INTERVAL_S
+        self.is_due.set()
+        return True
 
     def observe_lost_log(self) -> bool:
         """Return whether the request may be sealed now."""
@@ -101,6 +113,29 @@ class Close:
             self.is_due.set()
 
 
+class LookupWindow:
+    """How many lookups may run. It grows with each fast one, and a slow one closes it for a while."""
+
+    def __init__(self) -> None:
+        self._size, self._running_count, self._closed_until_s = 1, 0, 0.0
+
+    def count_free_slots(self) -> int:
+        return max(0, self._size - self._running_count) if get_monotonic_s() >= self._closed_until_s else 0
+
+    @contextlib.contextmanager
+    def hold_slot(self) -> Iterator[None]:
+        started_at_s, self._running_count = get_monotonic_s(), self._running_count + 1
+        try:
+            yield
+        finally:
+            self._running_count -= 1
+            if (duration_s := get_monotonic_s() - started_at_s) < SLOW_LOOKUP_S:
+                self._size = min(self._size + 1, CONCURRENT_SEARCH_COUNT)
+            else:
+                pause_s = min(MAX_LOOKUP_PAUSE_S, LOOKUP_PAUSE_FACTOR * duration_s)
+                self._size, self._closed_until_s = 1, max(self._closed_until_s, get_monotonic_s() + pause_s)
+
+
 class Closes:
     """Only one `Close` of a request gets its seal. Any other returns that one's record."""
 
@@ -109,12 +144,23 @@ class Closes:
         self._writer = writer
         self._history = history
         self._unsealed: dict[Close, None] = {}  # An ordered set.
+        self._lookup_window = LookupWindow()
 
     async def run(self) -> NoReturn:
         await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
 
-    def create_close(self, request_id: str, process_id: bytes, is_held: bool = False) -> Close:
-        return Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s(), is_held)
+    def create_close(
+        self,
+        request_id: str,
+        process_id: bytes,
+        is_held: bool = False,
+        has_lost_client: bool = False,
+        is_connected: bool = False,
+    ) -> Close:
+        locator = self._writer.create_request_id()
+        close = Close(request_id, process_id, locator, get_monotonic_s(), is_held, is_held and has_lost_client)
+        close.lookup_delay_s = CONNECTED_LOOKUP_DELAY_S if is_connected else FIRST_LOOKUP_DELAY_S
+        return close
 
     async def write_close(self, close: Close, create_record: CreateRecord) -> RequestRecord | None:
         """Commit what `create_record` makes of the newest record. Return None if that is nothing, or `close` expires.
@@ -126,7 +172,9 @@ class Closes:
             try:
                 rollback_count = self._writer.rollback_count
                 is_sealed = await self._wait_for_seal(close)
-                previous = await self._find_record(close)
+                is_lookup = not (is_sealed or close.has_other_seal)
+                with self._lookup_window.hold_slot() if is_lookup else contextlib.nullcontext():
+                    previous = await self._find_record(close)
                 close.is_final = previous is not None and not previous.record.is_interim
                 if not (is_sealed or close.is_final):
                     continue
@@ -177,7 +225,7 @@ class Closes:
         keys.update(layout.SEAL_PREFIX + close.request_id for close in closes if close.may_be_sealed)
         snapshot = await self._store.read(*map(Selector, sorted(keys)))
         heads, offset = decode_heads(snapshot), layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
-        sealed_closes, new_closes = [], []
+        sealed_closes, new_closes, slot_count = [], [], self._lookup_window.count_free_slots()
         for close in closes:
             head = heads.get(close.writer_id, layout.Head())
             if locator := decode_seal(snapshot, close.request_id):
@@ -186,7 +234,8 @@ class Closes:
                 else:
                     close.observe_other_seal()
             elif not close.is_final and head.is_active and head.process_id == close.process_id:
-                close.observe_running_log(layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id))
+                head_revision = layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id)
+                slot_count -= close.observe_running_log(head_revision, slot_count > 0)
             elif close.is_final or close.observe_lost_log():
                 close.may_be_sealed, close.has_other_seal = True, False  # A rollback may have lost the other one.
                 new_closes.append(close)

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from shardex.accounting import layout
 from shardex.accounting.revisions import unstamp_entry
+from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.packing import StoredBatch
@@ -21,6 +22,7 @@ HEADS_SELECTOR = Selector(layout.HEAD_PREFIX, is_prefix=True)
 BATCHES_PER_READ = 32
 MAX_BUFFERED_BATCH_COUNT = 1024  # Divided among the writers.
 REPLAY_WINDOW_SIZE = 256  # A busy gateway's open checks span about this many batches.
+REPLAY_SLICE_S = 0.02  # Yielding after every batch would take hundreds of iterations of a busy event loop.
 MIN_WINDOW_SIZE = 4  # Per writer. With 1, each batch would need a round trip of its own.
 MAX_TRUNCATION_RETRY_COUNT = 5
 
@@ -113,10 +115,12 @@ async def replay_open_checks(
 
     `on_batch` receives each replayed batch, decoded and as stored.
     """
-    checks = OpenChecks()
+    checks, yield_at_s = OpenChecks(), get_monotonic_s() + REPLAY_SLICE_S
     sequences = {writer_id: head.replay_sequence - 1}, {writer_id: head.sequence}
     async for stored in iterate_logs(store, *sequences, REPLAY_WINDOW_SIZE):
-        await asyncio.sleep(0)  # The event loop also serves streams.
+        if get_monotonic_s() > yield_at_s:
+            await asyncio.sleep(0)  # The event loop also serves streams.
+            yield_at_s = get_monotonic_s() + REPLAY_SLICE_S
         checks.apply_batch(batch := stored.decode_batch(), stored.sequence, stored.revision)
         on_batch(batch, stored)
         if stored.sequence == head.replay_sequence and head.first_check_id:

@@ -1,6 +1,6 @@
 """The one-time migration of the ledger to the current format. Each step is conditional, so it may be repeated or raced.
 
-Other code waits while a value that it reads has an earlier version. Batches keep theirs; see `ledger.earlier_batches`.
+Other code waits while a value that it reads has an earlier version. Batches keep theirs; see `ledger.migration`.
 
 - From versions 2 and 3, a head loses two fields, and every other value only gets the new version byte. A row of such a
   checkpoint holds its allowances or closed settlement batches itself, which is valid; the next checkpoint moves them.
@@ -27,14 +27,12 @@ from shardex.errors import UnavailableError, VerificationError
 from shardex.ledger.accounts import Account, Member, SettlementBatch
 from shardex.ledger.batch import CheckCounts, get_job_check_id
 from shardex.ledger.conservation import check_conservation
-from shardex.ledger.earlier_batches import VERSION_1, Version1Batch
 from shardex.ledger.encoding import (
     EARLIER_FORMAT_VERSIONS,
     FORMAT_VERSION,
-    decode_value,
     encode_value,
-    set_current_version,
 )
+from shardex.ledger.migration import VERSION_1, Version1Batch, decode_any_version, set_current_version
 from shardex.ledger.segment import RequestQuery
 from shardex.ledger.state import LedgerState
 from shardex.store.interface import Entry, Selector, Snapshot, Store, split_into_batches
@@ -125,7 +123,7 @@ async def migrate_ledger(store: Store, history: History) -> None:
 async def _split_transfer_lists(store: Store) -> None:
     for key, entry in (await store.read(Selector(_TRANSFER_LISTS_PREFIX, is_prefix=True))).entries.items():
         source_id = key.removeprefix(_TRANSFER_LISTS_PREFIX)
-        transfers = decode_value(set_current_version(entry.value), list[Transfer])
+        transfers = decode_any_version(entry.value, list[Transfer])
         values = {
             get_record_key(source_id, each.transfer_id): encode_value(each) for each in transfers if each.transfer_id
         }
@@ -142,7 +140,7 @@ def _is_migrated(snapshot: Snapshot) -> bool:
 def _convert_value(key: str, value: bytes) -> bytes:
     if not key.startswith(layout.HEAD_PREFIX):
         return set_current_version(value)
-    fields = decode_value(set_current_version(value), list[msgspec.Raw])
+    fields = decode_any_version(value, list[msgspec.Raw])
     return encode_value(fields[1:7] + fields[8:])  # Without the cell and the recalled accounts.
 
 
@@ -194,7 +192,7 @@ async def _apply_logs(store: Store, state: LedgerState, snapshot: Snapshot) -> N
     """Apply the batches beyond the checkpoint, with the refunds that version 1 made for checks without evidence."""
     async for stored in iterate_logs(store, dict(state.sequences), get_last_sequences(snapshot)):
         if stored.encoded.startswith(VERSION_1):
-            for closed in decode_value(set_current_version(stored.encoded), Version1Batch).closed_checks:
+            for closed in decode_any_version(stored.encoded, Version1Batch).closed_checks:
                 member_id = closed.convert_resolution().member_id
                 if closed.is_refunded and state.members[member_id].voided_revision is None:
                     state.members[member_id].find_settlement_batch(closed.job_revision).credit -= closed.credit

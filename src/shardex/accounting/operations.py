@@ -5,7 +5,7 @@ import secrets
 
 from shardex.accounting import layout
 from shardex.errors import InvalidInputError, TooLargeError, UnavailableError
-from shardex.ledger.encoding import decode_value, encode_value, set_current_version
+from shardex.ledger.encoding import decode_value, encode_value
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.store.interface import Selector, Store
 
@@ -28,8 +28,7 @@ async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str
     for _ in range(MAX_GRANT_ATTEMPT_COUNT):
         snapshot = await store.read(Selector(grant_key), Selector(granted_key))
         if entry := snapshot.entries.get(grant_key):
-            # `shardex up` repeats its grants before a coordinator can migrate the ledger.
-            if (previous := decode_value(set_current_version(entry.value), layout.Grant)) != grant:
+            if (previous := decode_value(entry.value, layout.Grant)) != grant:
                 raise InvalidInputError(f"grant_id={grant_id} was already used for {previous}")
             return
         granted_credit = layout.decode_entry(snapshot, granted_key, int) + credit

@@ -9,7 +9,8 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct
 
 from shardex.accounting import layout
-from shardex.ledger.encoding import FORMAT_VERSION, decode_value, encode_value, set_current_version
+from shardex.ledger.encoding import FORMAT_VERSION, encode_value
+from shardex.ledger.migration import decode_any_version
 from shardex.store.interface import Entry, Export
 
 
@@ -25,7 +26,7 @@ def stamp_value(content: bytes, revision_offset: int) -> bytes:
 
 def unstamp_entry(entry: Entry) -> Entry:
     """Return the content of a stamped value, with its ledger revision."""
-    stamped = decode_value(set_current_version(entry.value), _StampedValue)
+    stamped = decode_any_version(entry.value, _StampedValue)
     return Entry(stamped.content, stamped.revision_offset + (0 if stamped.is_pinned else entry.revision))
 
 
@@ -47,4 +48,4 @@ def pin_revisions(export: Export) -> Iterator[tuple[str, bytes]]:
 
 def decode_revision_offset(values: Mapping[str, bytes | memoryview]) -> int:
     """In a backup, the offset is the ledger revision at which it was taken."""
-    return decode_value(set_current_version(bytes(values.get(layout.REVISION_OFFSET_KEY, encode_value(0)))), int)
+    return decode_any_version(bytes(values.get(layout.REVISION_OFFSET_KEY, encode_value(0))), int)

@@ -1,4 +1,12 @@
-"""A gateway's interface to the ledger: reservations, group commit, heartbeats and adoption."""
+"""A gateway's interface to the ledger: reservations, group commit, heartbeats and adoption.
+
+- Only this writer appends to its log, and each append is conditional on the log's head; see `appender`.
+- A request reserves credit from allowances that were withdrawn in advance, so admission usually needs no I/O.
+- A record is written exactly once, also across a fence. Only CommitUnknownError leaves its outcome open.
+- An open check is in the log, so whoever adopts the log gets it. A fenced writer loses its checks and allowances, and
+  continues as a new incarnation.
+- A writer that stops appending is adopted, so an idle one writes empty batches as heartbeats.
+"""
 
 import asyncio
 import collections
@@ -132,7 +140,7 @@ class LedgerWriter:
         self._deferred_records: list[RequestRecord] = []
         self._provisional_requests: dict[str, _QueuedRequest] = {}  # By ID. Durable, and not confirmed or reversed.
         self._resolutions: dict[CheckId, Resolution] = {}
-        self._retained_ids: set[CheckId] = set()  # Checks whose remainder stays open after their resolution.
+        self._retained_ids: set[CheckId] = set()  # Checks whose suspension check stays open after their resolution.
         self._sealed_ids: set[str] = set()  # Of this log's requests, as of its latest fence.
         self._fenced_revision = self._expiry_count = 0
         self._check_counts = CheckCounts()
@@ -343,15 +351,15 @@ class LedgerWriter:
         self._deferred_records.append(record)
         self.count_checks(screen_count=1)
 
-    def resolve(self, resolution: Resolution, has_remainder: bool = False) -> None:
+    def resolve(self, resolution: Resolution, has_suspension_check: bool = False) -> None:
         """End an open check, in a later batch. Any other check, and a second outcome, are ignored.
 
-        If `has_remainder`, the job's credit may settle, but the check can be adopted until the next call.
+        If `has_suspension_check`, the job's credit may settle, but the check can be adopted until the next call.
         """
         check_id = get_check_id(resolution)
         if self.get_open_check(check_id):
             self._resolutions.setdefault(check_id, resolution)
-            (self._retained_ids.add if has_remainder else self._retained_ids.discard)(check_id)
+            (self._retained_ids.add if has_suspension_check else self._retained_ids.discard)(check_id)
 
     def has_unwritten_resolution(self, check_id: CheckId) -> bool:
         """A fence also ends this, although the check then stays open for its adopter."""
@@ -465,7 +473,7 @@ class LedgerWriter:
         self._allowances.pool_draws.add_logged_draws(self._appender.head.sequence, batch.pool_draws)
         for closed in batch.closed_checks:
             check_id = get_check_id(closed.resolution)
-            # A remainder that ended during the commit needs the resolution once more.
+            # A suspension check that ended during the commit needs the resolution once more.
             if check_id in self._retained_ids or check_id not in self._appender.open_checks.entries:
                 del self._resolutions[check_id]
         self._drop_replaced_resolutions(batch)
@@ -573,7 +581,7 @@ class LedgerWriter:
             _, check = entries[check_id]
             batch.closed_checks.append(check.create_closed_check(resolution))
             if check_id in self._retained_ids:
-                batch.carried_checks.append(check.create_remainder())
+                batch.carried_checks.append(check.create_suspension_check())
         batch.returns, self._allowances.returns = self._allowances.returns, {}
         return batch
 
@@ -654,7 +662,9 @@ class LedgerWriter:
             return
         entries = self._appender.open_checks.entries
         provisional_ids = {check_id for check_id, (_, check) in entries.items() if check.job.is_running}
-        checks = await append_adoption(self._appender, adoption)
+        if (checks := await append_adoption(self._appender, adoption)) is None:
+            logger.info("writer_id=%s was not adopted, because its head has changed", adoption.suspect.writer_id)
+            return
         for check_id in provisional_ids & {get_job_check_id(each.job) for each in checks if not each.job.is_running}:
             self._resolutions.pop(check_id, None)  # The outcome of the provisional check, which is now replaced.
             self._retained_ids.discard(check_id)

@@ -18,14 +18,14 @@ from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
-from shardex.model.arrays import REFERENCE_DTYPE, Array, Matmul
+from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE, Array, FloatDtype, Matmul
 from shardex.model.cache_layout import compute_cache_size_bytes
 from shardex.model.execution.block import Block, KvCache
 from shardex.model.execution.drift import Drift, NoisyMatmul
 from shardex.model.execution.head import MAX_BATCH_ROW_COUNT
 from shardex.model.execution.layer import MAX_TILE_ROW_COUNT
 from shardex.model.execution.matrix import MAX_SLICE_WEIGHT_COUNT
-from shardex.model.execution.routing import Router
+from shardex.model.expert_routing import Router
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, list_row_sizes_bytes
 from shardex.model.kernels.program import MAX_PASS_ROW_COUNT, pad_to_panels
@@ -87,6 +87,15 @@ def judge_extension(
 def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
     """Judge only whether the token IDs of each output, which is whole rows, follow from its states."""
     return [_check_tokens(block, job, output) or Verdict(False, False, 0.0, "") for job, output in claims]
+
+
+def judge_states(block: Block, job: JobInput, output: bytes) -> Verdict:
+    """Judge the states of a well-formed `output` as a replica does whose own replay differs from them.
+
+    All runs are in float64, because an error of this machine's kernels would otherwise raise its own tolerance.
+    """
+    routing, states = read_routing_claim(block.layout, job, b"", output), block.layout.read_output_states(output)
+    return _judge_adaptively(block, job, states, 0, routing, lambda _: None, REFERENCE_DTYPE)
 
 
 def replay_job(block: Block, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None = None) -> bytes:
@@ -197,9 +206,15 @@ def _judge_job(
 
 
 def _judge_adaptively(
-    block: Block, job: JobInput, claimed: Array, first_row: int, routing: RoutingClaim, on_suspicion: SuspicionCallback
+    block: Block,
+    job: JobInput,
+    claimed: Array,
+    first_row: int,
+    routing: RoutingClaim,
+    on_suspicion: SuspicionCallback,
+    noisy_dtype: FloatDtype = VALUE_DTYPE,
 ) -> Verdict:
-    """Judge the output rows from `first_row` to `len(claimed)` against a float64 reference and noisy float32 runs."""
+    """Judge the output rows from `first_row` to `len(claimed)` against a float64 reference and noisy runs."""
     contract, claimed = block.manifest.contract, claimed[first_row:]
     first_position = block.layout.get_first_output_position(job) + first_row
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
@@ -217,8 +232,9 @@ def _judge_adaptively(
             on_suspicion(job)
         # Noisy runs are not rounded to int16: the allowance would hide their error, but not all of a member's.
         noisy_router = PinnedRouter(router)
-        matmul = NoisyMatmul(drift, bias_sign)
-        noisy = block.compute_reference(states, matmul, noisy_router, first_position, trace.create_observer())
+        matmul = NoisyMatmul(drift, bias_sign, uses_kernels=noisy_dtype == VALUE_DTYPE)
+        noisy_states = states.astype(noisy_dtype, copy=False)
+        noisy = block.compute_reference(noisy_states, matmul, noisy_router, first_position, trace.create_observer())
         decided_count = trace.count_stable_positions()
         if routing.digests:
             decided_count = min(decided_count, router.count_decided_positions(noisy_router, TOLERANCE_FACTOR))

@@ -29,6 +29,7 @@ class Claim(NamedTuple):
 
     is_exclusive: bool  # It owns the member, or has an open check of it.
     running_count: int = 0
+    is_guest: bool = False  # It only has checks of the member, and does not receive the other gateways' claims.
 
 
 class _CheckOffset(NamedTuple):
@@ -95,6 +96,10 @@ class LagWindow:
     def has_room(self) -> bool:
         return self.get_utilization() < 1
 
+    def get_pause_cause(self) -> str:
+        """Name what fills the window: one check that blocks it, another gateway's claim, or the number of jobs."""
+        return "check" if self._blocking_check_ids else "claim" if self._foreign_claims else "jobs"
+
     def start_job(self) -> None:
         self.running_count += 1
 
@@ -121,9 +126,6 @@ class LagWindow:
     def end_ownership(self) -> None:
         self._exclusive_check_ids = set(self._open_checks)
 
-    def is_blocked_by(self, check_id: Hashable) -> bool:
-        return check_id in self._blocking_check_ids
-
     def resolve_check(self, check_id: Hashable) -> None:
         self._open_checks.pop(check_id, None)
         self._blocking_check_ids.discard(check_id)
@@ -141,7 +143,7 @@ class LagWindow:
                 return stored
             if stored.is_exclusive == has_check and ended_count < RENEWAL_JOB_COUNT:
                 return stored
-        return Claim(has_check, self.running_count)
+        return Claim(has_check, self.running_count, not self.running_count and (stored is None or stored.is_guest))
 
     def create_renewal(self) -> Claim | None:
         """Return the answer to a request for a renewal, or None if that must wait for a verdict."""
@@ -173,4 +175,5 @@ class LagWindow:
                 received.ended_count - RENEWAL_JOB_COUNT, received.ended_credit, running_count + RENEWAL_JOB_COUNT
             )
             covered = previous.received if previous else sent if is_recent else None
-            self._foreign_claims[gateway_id] = _ForeignClaim(*claim, received, None if claim.is_exclusive else covered)
+            covered = None if claim.is_exclusive else covered
+            self._foreign_claims[gateway_id] = _ForeignClaim(claim.is_exclusive, claim.running_count, received, covered)

@@ -79,10 +79,10 @@ class ReadStatus:
 
 @dataclasses.dataclass(frozen=True)
 class ResolveJob:
-    """The check no longer limits a window or holds credit. If `has_remainder`, it continues for its suspensions."""
+    """The check no longer limits a window or holds credit. If `has_suspension_check`, its suspensions continue."""
 
     outcome: Outcome
-    has_remainder: bool
+    has_suspension_check: bool
 
 
 @dataclasses.dataclass(frozen=True)

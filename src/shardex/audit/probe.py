@@ -5,7 +5,7 @@ from blake3 import blake3
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE
-from shardex.model.execution.routing import insert_digests
+from shardex.model.expert_routing import insert_digests
 from shardex.model.job import JobInput, Sampling, get_routing_size_bytes
 from shardex.model.wire import encode_states
 

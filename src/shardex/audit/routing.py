@@ -4,7 +4,7 @@ import numpy as np
 from msgspec import Struct
 
 from shardex.model.arrays import Array
-from shardex.model.execution.routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
+from shardex.model.expert_routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
 from shardex.model.job import TRACE_STRIDE, JobInput
 from shardex.model.job_layout import BlockLayout
 from shardex.model.row_tiles import iterate_tiles

@@ -88,8 +88,8 @@ class JudgeJobs(Request[list[Verdict]]):
 
     evidence: list[Evidence]
     has_reused_prefix: bool = False  # The replica then keeps the KV caches, for the checks of later turns.
-    age_s: float = 0.0  # The time since the gateway first requested these verdicts from any replica.
-    is_urgent: bool = False  # Their members get no job until the verdicts.
+    age_s: float = 0.0  # Of their checks. Replicas serve older ones first.
+    is_urgent: bool = False  # Their members may have to wait for the verdicts.
 
 
 class WithdrawJob(Message):
@@ -106,6 +106,7 @@ class ReplayBlock(Request[bytes]):
     job: JobInput
     noisy_run_index: int | None
     routing: RoutingClaim | None = None
+    age_s: float = 0.0  # As in JudgeJobs.
 
 
 class JudgeTokens(Request[Verdict]):
@@ -115,6 +116,7 @@ class JudgeTokens(Request[Verdict]):
     block_index: int
     job: JobInput  # Its payload is ignored.
     output: bytes
+    age_s: float = 0.0  # As in JudgeJobs.
 
 
 class SelectTokens(Request[list[SelectedToken]]):

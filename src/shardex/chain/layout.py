@@ -40,9 +40,8 @@ class ChainLayout:
         self.has_experts = architecture.experts is not None
         hidden_size_bytes = architecture.hidden_size * VALUE_SIZE_BYTES
         self.row_sizes_bytes = list_row_sizes_bytes(manifest)
-        self.prefill_step_token_count = max(
-            1, min(MAX_PREFILL_STEP_TOKEN_COUNT, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)
-        )
+        self.fetch_token_count = max(1, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)  # Of one `FetchPrefix`.
+        self.prefill_step_token_count = min(MAX_PREFILL_STEP_TOKEN_COUNT, self.fetch_token_count)
         self._cache_sizes = [compute_cache_size(manifest, block.layers) for block in manifest.blocks]
         # A prefix can be reused only in multiples of this many positions.
         self.prefix_stride = SNAPSHOT_INTERVAL if architecture.recurrence else 1

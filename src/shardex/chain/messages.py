@@ -74,6 +74,7 @@ class EndJob(Message):
     """Gateway to member: stop a job before its ticket's last position. Its tensors remain evidence."""
 
     ticket_id: bytes
+    may_be_resumed: bool = False  # The member then keeps the job's KV cache for the ticket that continues it.
 
 
 class ReleaseJobs(Message):
@@ -90,9 +91,19 @@ class ExpireJobs(Message):
 
 
 class FetchPrefix(Request[bytes]):
-    """Member to gateway: rows of an edge of the ticket that the member's job resumes. Each row is supplied once."""
+    """Member to gateway: rows of an edge of the ticket that the job of `ticket_id` resumes. Each is supplied once."""
 
     ticket_id: TicketId
+    edge_index: Count
+    position: Count
+    token_count: Count
+
+
+class FetchNeighbourPrefix(Request[bytes]):
+    """Member to member: like FetchPrefix, for a direct edge of the resumed `ticket`, which authorizes the request."""
+
+    ticket: SealedTicket
+    block_index: Count  # Of the member that is asked.
     edge_index: Count
     position: Count
     token_count: Count

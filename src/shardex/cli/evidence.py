@@ -14,7 +14,6 @@ from shardex.cluster.client import open_client_node
 from shardex.errors import NotFoundError, VerificationError
 from shardex.ledger.receipt import SignedReceipt
 from shardex.manifest.schema import Manifest, VerifiedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.packing import read_block_file
 from shardex.model.checkpoints.safetensors_format import read_tensors
@@ -22,6 +21,7 @@ from shardex.model.execution.block import Block
 from shardex.model.standin import find_standin, write_standin
 from shardex.node.loading import get_block_file, load_block
 from shardex.node.resources import measure_core_count
+from shardex.trust.manifest_signing import verify_manifest
 
 app = typer.Typer(help="Check the audits.", no_args_is_help=True)
 

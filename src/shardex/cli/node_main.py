@@ -22,7 +22,7 @@ from shardex.errors import ShardexError
 from shardex.node.config import NodeConfig, load_config
 from shardex.node.directory import NodeDirectory, hold_lock
 from shardex.node.logs import configure_logging
-from shardex.node.memory import limit_heap_arenas, raise_heap_thresholds, trim_heap_periodically
+from shardex.node.memory import limit_heap_arenas, map_tls_buffers, raise_heap_thresholds, trim_heap_periodically
 from shardex.tasks import run_together
 from shardex.trust.identity import Role
 
@@ -70,6 +70,8 @@ def run_node(
             await run_together(run_role(node), node.wait_for_failure(), trim_heap_periodically())
 
     raise_heap_thresholds()
+    if config.role == Role.GATEWAY:
+        map_tls_buffers()
     gc.freeze()
     gc.enable()
     if config.role in (Role.GATEWAY, Role.COORDINATOR):

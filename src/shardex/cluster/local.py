@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 from msgspec import convert
 from msgspec.structs import replace
 
-from shardex.accounting.operations import grant_credit
+from shardex.accounting.operations import grant_credit, has_grant
 from shardex.clock import get_monotonic_s
 from shardex.cluster.client import provision_publisher
 from shardex.cluster.description import (
@@ -150,7 +150,9 @@ class LocalCluster:
         description.admin_key = await self._ensure_api_key(description.admin_key, ADMIN_ACCOUNT_ID)
         _save_keys(self.operator.path, description)
         for account_id in (USER_ACCOUNT_ID, ADMIN_ACCOUNT_ID):
-            await grant_credit(registry.store, account_id, INITIAL_CREDIT, grant_id=f"initial-{account_id}")
+            grant_id = f"initial-{account_id}"
+            if not await has_grant(registry.store, grant_id):  # A repeated grant would wait for the ledger's migration.
+                await grant_credit(registry.store, account_id, INITIAL_CREDIT, grant_id)
 
     async def _ensure_api_key(self, saved_key: str, account_id: str) -> str:
         """Return `saved_key` if the store accepts it, and otherwise a new key: it may have been deleted on purpose."""

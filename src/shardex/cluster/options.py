@@ -62,10 +62,7 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
     path = data_directory / _OPTIONS_FILE_NAME
     try:
         saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
-        for key in (*_ASSIGNED_KEYS, *REMOVED_KEYS):  # An earlier release saved them; none applies.
-            saved.get("node_settings", {}).pop(key, None)
-        if (cell_count := saved.pop("cell_count", 1)) != 1:  # An earlier release ran a gateway for each cell.
-            saved["gateway_count"] = saved.get("gateway_count") or cell_count
+        _migrate_options(saved)
         values = {**saved, "replica_budget": None, **given, "data_directory": data_directory}
         values["node_settings"] = saved.get("node_settings", {}) | given.get("node_settings", {})
         given_names = filter(None, [*given.get("models", ()), given.get("draft_model")])
@@ -74,3 +71,11 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
         return msgspec.convert(values, LocalClusterOptions, dec_hook=lambda _, value: Path(value))
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"invalid options in {path}: {error}") from None
+
+
+def _migrate_options(saved: dict[str, Any]) -> None:
+    """Convert the options of an earlier release, which saved more node settings, and ran a gateway for each cell."""
+    for key in (*_ASSIGNED_KEYS, *REMOVED_KEYS):
+        saved.get("node_settings", {}).pop(key, None)
+    if (cell_count := saved.pop("cell_count", 1)) != 1:
+        saved["gateway_count"] = saved.get("gateway_count") or cell_count

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.node.messages import (
     GetManifest,
     GetModelCommandId,
@@ -25,6 +24,7 @@ from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import ENROLLED_ROLES, Role, expand_id
+from shardex.trust.manifest_signing import verify_manifest
 
 RETIREMENT_POLL_INTERVAL_S = 1.0
 RETIREMENT_DELAY_S = 10.0  # For every gateway to learn of the new chain, and to load its tokenizer.

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.admission import AdmissionService
+from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
-from shardex.coordinator.placement.presence import OFFLINE_AFTER_S
+from shardex.coordinator.placement.presence import OFFLINE_AFTER_S, GetPresentMembers, PresentMembers
 from shardex.node.config import RUNTIME_MEMORY_BYTES
+from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.messages import (
     AnnounceMember,
     Assignment,
@@ -36,20 +38,27 @@ MIN_CAPACITY_CHANGE_INTERVAL_S = 10.0
 
 class MemberService:
     def __init__(
-        self, endpoint: Endpoint, registry: Registry, writer: MemberRowWriter, admission: AdmissionService
+        self,
+        endpoint: Endpoint,
+        registry: Registry,
+        writer: MemberRowWriter,
+        admission: AdmissionService,
+        leases: LeaseService,
     ) -> None:
-        self.member_connections = weakref.WeakSet[Connection]()  # Those of processes that run jobs.
+        self._member_connections = weakref.WeakSet[Connection]()  # Those of processes that run jobs.
         self._connections: dict[str, list[Connection]] = {}  # Those on which each member has reported, oldest first.
         self._duplicated_ids: set[str] = set()
         self._registry = registry
         self._admission = admission
         self._writer = writer
+        self._leases = leases
         self._next_save_at_s: dict[str, float] = {}
         self._faults: dict[str, tuple[MemberFaults, float]] = {}  # With the time of their report.
         self._minimal_costs: list[BlockCost] | None = None  # None after the published models have changed.
         self._announced_connections: dict[str, Connection] = {}  # The latest of each member.
         endpoint.on_message(AnnounceMember, lambda connection, _: self._announce_member(connection), Role.MEMBER)
         endpoint.on_request(ReportMember, self._handle_report, Role.MEMBER)
+        endpoint.on_request(GetPresentMembers, self._get_present_members, Role.COORDINATOR)
         registry.members.add_listener(self._notify_member)
         registry.convictions.add_listener(self._notify_member)
         registry.suspensions.add_listener(self._notify_member)
@@ -58,7 +67,16 @@ class MemberService:
         for table in (registry.models, registry.manifests, registry.revocations):
             table.add_listener(self._discard_costs)
 
-    def list_faults(self) -> dict[str, MemberFaults]:
+    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> PresentMembers:
+        oldest_s = get_monotonic_s() - 1.5 * RENEWAL_INTERVAL_S
+        member_ids = [
+            peer.peer_id
+            for peer, requested_at_s in self._leases.requested_at_s.items()
+            if requested_at_s >= oldest_s and peer in self._member_connections
+        ]
+        return PresentMembers(member_ids, self._list_faults())
+
+    def _list_faults(self) -> dict[str, MemberFaults]:
         """A member repeats its faults, so an old report is from before it moved to another coordinator."""
         oldest_s = get_monotonic_s() - OFFLINE_AFTER_S
         return {each: faults for each, (faults, time_s) in self._faults.items() if faults and time_s > oldest_s}
@@ -100,8 +118,8 @@ class MemberService:
             connection.send(AssignmentChanged())
 
     def _announce_member(self, connection: Connection) -> None:
-        if connection not in self.member_connections and not connection.is_closed:
-            self.member_connections.add(connection)
+        if connection not in self._member_connections and not connection.is_closed:
+            self._member_connections.add(connection)
             self._announced_connections[connection.peer_id] = connection
             connection.on_close(self._forget_announcement)
 

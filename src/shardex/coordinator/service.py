@@ -43,8 +43,8 @@ async def run_coordinator(node: Node) -> None:
     settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)
     redundancy = RedundancyMonitor(node, replicas.connections, settler.get_metrics)
     admission = AdmissionService(registry, writer, replicas, redundancy.unresponsive_ids)
-    members = MemberService(endpoint, registry, writer, admission)
-    placement = PlacementService(node, leases, members)
+    MemberService(endpoint, registry, writer, admission, leases)
+    placement = PlacementService(node)
 
     add_metric = node.metrics.add
     add_metric("leases_granted_total", "Trust leases granted.", lambda: leases.granted_count)

@@ -13,7 +13,7 @@ from shardex.node.runtime import Node
 
 SAMPLE_INTERVAL_S = 0.1
 WINDOW_DURATION_S = 3.0
-COMPUTE_LAG_SAMPLE_COUNT = 3
+RECENT_SAMPLE_COUNT = 3
 
 
 class LoopMeter:
@@ -21,23 +21,27 @@ class LoopMeter:
 
     def __init__(self) -> None:
         self.cpu_share = 0.0
-        self.lag_s = 0.0  # How late a timer fires. It is the median, so a single stall does not raise it.
+        # How late a timer fires. It is the median, so a single stall does not raise it. A slow loop takes few samples,
+        # so it is at least the smallest of the latest ones.
+        self.lag_s = 0.0
 
     async def run(self, record_lag: Callable[[float, float], None] = lambda *_: None) -> NoReturn:
         """`record_lag` receives the part of the latest lags that was this thread's CPU time, and the time step."""
-        compute_lags_s = collections.deque([0.0] * COMPUTE_LAG_SAMPLE_COUNT, COMPUTE_LAG_SAMPLE_COUNT)
+        compute_lags_s = collections.deque([0.0] * RECENT_SAMPLE_COUNT, RECENT_SAMPLE_COUNT)
+        recent_lags_s = compute_lags_s.copy()
         samples = collections.deque([(get_monotonic_s(), time.thread_time(), 0.0)])
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             now_s, cpu_s = get_monotonic_s(), time.thread_time()
             elapsed_s = max(SAMPLE_INTERVAL_S, now_s - samples[-1][0])
             compute_lags_s.append((elapsed_s - SAMPLE_INTERVAL_S) * (cpu_s - samples[-1][1]) / elapsed_s)
-            record_lag(statistics.median(compute_lags_s), elapsed_s)
+            recent_lags_s.append(elapsed_s - SAMPLE_INTERVAL_S)
             samples.append((now_s, cpu_s, elapsed_s - SAMPLE_INTERVAL_S))
             while len(samples) > 3 and samples[1][0] < now_s - WINDOW_DURATION_S:
                 samples.popleft()
             self.cpu_share = (cpu_s - samples[0][1]) / (now_s - samples[0][0])
-            self.lag_s = statistics.median_low(sample[2] for sample in samples)
+            self.lag_s = max(statistics.median_low(sample[2] for sample in samples), min(recent_lags_s))
+            record_lag(statistics.median(compute_lags_s), elapsed_s)
 
 
 async def send_heartbeats(node: Node, is_ready: Callable[[], bool], meter: LoopMeter) -> NoReturn:

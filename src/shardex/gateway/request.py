@@ -17,7 +17,6 @@ from shardex.model.job import Sampling
 from shardex.model.text.tokenizer import ContextLengthError
 
 MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048  # Each replaced token costs a replay. A prompt that is only scored needs one.
-STALLED_COMMIT_DURATION_S = 2.0  # A conviction during a shorter commit counts as one after the response.
 
 
 class OversizedRequestError(ContextLengthError):
@@ -32,6 +31,7 @@ class Continuation(Struct, frozen=True, array_like=True):
     paid_count: int  # The earlier schedulers' records pay for this many tokens.
     released_count: int  # The later tokens begin a tool call, which a conviction of any of `member_ids` must fail.
     member_ids: list[str]
+    is_overdue: bool = False  # It was refused for so long that it would soon fail, so load no longer refuses it.
 
 
 @dataclass(slots=True)
@@ -57,6 +57,10 @@ class GenerationRequest:
     @property
     def first_request_id(self) -> str:
         return self.continuation.first_request_id if self.continuation else ""
+
+    @property
+    def is_overdue(self) -> bool:
+        return bool(self.continuation and self.continuation.is_overdue)
 
     @property
     def reserved_position_count(self) -> int:

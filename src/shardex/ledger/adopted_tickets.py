@@ -23,7 +23,7 @@ class AdoptedTicket(Struct, array_like=True):
 
 
 class AdoptedTickets:
-    """A ticket is kept while an adopted check of it is open. A check outlasts its disputes, as a remainder."""
+    """A ticket is kept while an adopted check of it is open. A check outlasts its disputes, as a suspension check."""
 
     def __init__(self) -> None:
         self.entries: dict[str, AdoptedTicket] = {}  # By hex ticket ID.
@@ -33,7 +33,7 @@ class AdoptedTickets:
         closed_keys = {_get_check_key(writer_id, each.resolution) for each in batch.closed_checks if self.entries}
         for check in batch.carried_checks:
             ticket_id, check_key = key = _get_check_key(writer_id, check.job.signed_receipt.receipt)
-            closed_keys.discard(key)  # It continues as a remainder.
+            closed_keys.discard(key)  # It continues as a suspension check.
             if batch.closed_writer_id is not None:
                 self._adopt_check(check, batch.closed_writer_id, writer_id)
             if (ticket := self.entries.get(ticket_id)) and check_key in ticket.checks:

@@ -40,7 +40,7 @@ class OpenCheck(Struct, array_like=True, gc=False):
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         return ClosedCheck(resolution, self.job_revision)
 
-    def create_remainder(self) -> "OpenCheck":
+    def create_suspension_check(self) -> "OpenCheck":
         """Return what stays open after the job's resolution, so that an adopter can end the check's suspensions."""
         job = replace(self.job, disposition=Disposition.UNDRAWN)
         return replace(self, job=job, opened_at_s=math.inf, job_revision=0)
@@ -128,7 +128,7 @@ class OpenChecks:
                 if job.was_running and (entry := self.entries.get(get_job_check_id(job))):
                     if entry[1].job.disposition.opens_check:
                         del self.entries[get_job_check_id(job)]
-                    elif job.is_running:  # Only a final check can take over the suspensions of a remainder.
+                    elif job.is_running:  # Only a final check can take over the suspensions of a suspension check.
                         is_drawn = False
                 if is_drawn:
                     self._append_check(_create_open_check(request, job, revision), sequence)
@@ -160,7 +160,7 @@ class OpenChecks:
         return first_sequence, min((check.opened_at_s for check in due_checks), default=math.inf), member_ids
 
     def select_latest(self, check: OpenCheck) -> OpenCheck:
-        """An adoption may bring the provisional check of a job whose final check, or its remainder, is already here."""
+        """An adoption may bring the provisional check of a job whose final or suspension check is already here."""
         _, previous = self.entries.get(get_job_check_id(check.job), (0, check))
         is_superseded = check.job.is_running and not previous.job.is_running
         return previous if is_superseded or previous.job_revision > check.job_revision else check

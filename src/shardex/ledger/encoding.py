@@ -11,7 +11,7 @@ from shardex.errors import UnavailableError, VerificationError
 ValueT = TypeVar("ValueT")
 
 FORMAT_VERSION = b"\x04"
-EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x03")  # See `accounting.migration` and `ledger.earlier_batches`.
+EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x03")  # See `accounting.migration` and `ledger.migration`.
 MIN_COMPRESSED_SIZE_BYTES = 512
 _COMPRESSION_MARKER = b"\xc1"  # MessagePack never uses this byte.
 _encoder = msgspec.msgpack.Encoder()
@@ -27,11 +27,6 @@ def encode_compressed_value(value: object) -> bytes:
     if len(encoded) < MIN_COMPRESSED_SIZE_BYTES:
         return FORMAT_VERSION + encoded
     return FORMAT_VERSION + _COMPRESSION_MARKER + zlib.compress(encoded, 1)
-
-
-def set_current_version(encoded: bytes) -> bytes:
-    """Make a value of an earlier version decodable. The caller must decode it with that version's type."""
-    return FORMAT_VERSION + encoded[1:] if encoded.startswith(EARLIER_FORMAT_VERSIONS) else encoded
 
 
 def decode_value(encoded: bytes, value_type: type[ValueT]) -> ValueT:

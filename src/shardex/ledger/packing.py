@@ -17,8 +17,8 @@ from msgspec import Struct
 
 from shardex.errors import VerificationError
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck, OpenCheck
-from shardex.ledger.earlier_batches import decode_earlier_batch
 from shardex.ledger.encoding import EARLIER_FORMAT_VERSIONS, decode_value, encode_value
+from shardex.ledger.migration import decode_earlier_batch
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.job import Sampling

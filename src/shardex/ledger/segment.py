@@ -14,7 +14,8 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from shardex.errors import VerificationError
-from shardex.ledger.encoding import decode_value, encode_value, set_current_version
+from shardex.ledger.encoding import encode_value
+from shardex.ledger.migration import decode_any_version
 from shardex.ledger.packing import StoredBatch
 from shardex.ledger.records import RequestRecord
 from shardex.ledger.request_id import parse_request_id
@@ -148,7 +149,7 @@ def _read_header(name: str, file: BinaryIO, header_type: type[_HeaderT]) -> _Hea
     encoded = file.read(min(size_bytes, MAX_HEADER_SIZE_BYTES))
     if not name.endswith(blake3(encoded).hexdigest()):
         raise VerificationError(f"the header of segment={name} does not match its digest")
-    return decode_value(set_current_version(encoded), header_type)  # All versions have the same header.
+    return decode_any_version(encoded, header_type)
 
 
 def _read_batch(name: str, file: BinaryIO, header_end: int, entry: _BatchEntry) -> StoredBatch:

@@ -70,13 +70,15 @@ class Job:
         self.branch = 0
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
+        self._held_steps: list[Step] = []  # Those that arrive meanwhile.
+        self.may_be_resumed = False  # It has failed, here or at another member.
         self.progress: asyncio.Event | None = None  # Set when cached positions are rebuilt, and when the job ends.
         # The sizes of the earlier blocks' commitments.
         self._digest_size_bytes = loaded.block_index * DIGEST_SIZE_BYTES
         self._tag_size_bytes = loaded.block_index * TAG_SIZE_BYTES
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
-        self._prefix_hasher: blake3 | None = None
+        self._prefix_hashers: dict[int, blake3] = {}  # Of a resumed job, by edge index, with the failed job's salt.
         self._inherited_digests = bytearray()  # The routing digests in a resumed job's cached output rows.
         self.needs_trace = loaded.layout.has_experts and loaded.is_last
         self._handle_end = handle_end
@@ -104,21 +106,29 @@ class Job:
         if not (is_admissible or self.loaded.block.is_admissible(step.payload)):
             raise InvalidInputError(f"the input at position={position} is outside the manifest's range")
         self.received_count = position + token_count
-        self.pending_steps.append(step)
+        (self._held_steps if self.is_restoring else self.pending_steps).append(step)
+
+    def end_restoring(self) -> None:
+        self.is_restoring = False
+        self.pending_steps += self._held_steps
+        self._held_steps.clear()
 
     def commit_prefix(self, edge_index: int, part: bytes, committed_part: bytes) -> None:
         """Add the next rows of the cached positions to an edge's digest."""
         (self._input_hasher if edge_index == self.loaded.block_index else self._output_hasher).update(committed_part)
-        if self.ticket.is_resumed and edge_index == self.loaded.block_index:
-            self._prefix_hasher = (self._prefix_hasher or blake3(self.ticket.prefix_ticket_id)).update(part)
-        elif self.ticket.is_resumed and self.block.layout.routing_size_bytes:
-            self._inherited_digests += self.block.layout.read_output_digests(part).tobytes()
+        if self.ticket.is_resumed:
+            self._prefix_hashers.setdefault(edge_index, blake3(self.ticket.prefix_ticket_id)).update(part)
+            if edge_index > self.loaded.block_index and self.block.layout.routing_size_bytes:
+                self._inherited_digests += self.block.layout.read_output_digests(part).tobytes()
 
     def verify_prefix(self) -> None:
-        """Raise VerificationError unless a resumed job has the failed one's input and experts. Others convict."""
-        digests, hasher = self.ticket.prefix_digests, self._prefix_hasher
-        if digests and (hasher is None or hasher.digest() != digests[self.loaded.block_index]):
-            raise VerificationError("the cached input is not the one that the failed ticket committed")
+        """Raise VerificationError unless a resumed job has the failed one's edges and experts.
+
+        Another input would convict this member, and another output would make its commitment invalid.
+        """
+        for edge_index, hasher in self._prefix_hashers.items():
+            if hasher.digest() != self.ticket.prefix_digests[edge_index]:
+                raise VerificationError(f"edge_index={edge_index} is not the one that the failed ticket committed")
         if self.cache and not self.cache.routing_digests.startswith(self._inherited_digests):
             raise VerificationError("the cached positions ran other experts than the inherited rows claim")
 
@@ -193,12 +203,12 @@ class Job:
         return digests[: self._digest_size_bytes] + output_digest, tags[: self._tag_size_bytes] + tag
 
     def fail(self, cause: FailureCause, reason: str) -> None:
-        self.end()
+        self.end(may_be_resumed=not self.gateway.is_closed)
         self.gateway.send(JobFailed(self.ticket.ticket_id, cause, reason))
 
-    def end(self) -> None:
+    def end(self, may_be_resumed: bool = False) -> None:
         if (cache := self.cache) is not None:
-            self.cache = None
+            self.cache, self.may_be_resumed = None, may_be_resumed
             self.pending_steps.clear()
             if self.progress:
                 self.progress.set()

@@ -1,4 +1,4 @@
-"""The KV caches of ended jobs, kept so that a later job can extend them.
+"""The KV caches of ended jobs, kept so that a later turn or a resumed job can extend them.
 
 A job that extends a prefix copies the prefix's edges into its own evidence and commits to them again. Its receipt is
 therefore that of a job that computed every position, and a check judges the whole prefix.
@@ -18,6 +18,7 @@ from shardex.model.execution.block import KvCache
 # A byte is kept in proportion to the work that it saves; see journal/memory.md.
 RETAINED_BYTE_SECONDS_PER_MULTIPLICATION = 1.0
 MIN_RETENTION_S, MAX_RETENTION_S = 120.0, 1800.0
+FAILED_JOB_RETENTION_S = 45.0  # Of a cache that serves no later turn. Its stream waits for at most this long.
 
 
 @dataclasses.dataclass(slots=True)
@@ -25,6 +26,7 @@ class _Prefix:
     cache: KvCache
     loaded: LoadedBlock
     prompt_token_count: int
+    token_count: int
     size_bytes: int
     expires_at_s: float
     is_released: bool = False  # Its gateway no longer needs the edges.
@@ -32,22 +34,33 @@ class _Prefix:
 
 class Prefixes:
     def __init__(self, spool: Spool, behavior: Behavior) -> None:
-        self.size_bytes = 0  # Pages that several caches share count once for each.
+        self.size_bytes = 0  # Pages that several turns share count once for each.
         self._spool = spool
         self._behavior = behavior
         self._prefixes = collections.OrderedDict[bytes, _Prefix]()  # By ticket ID, least recently used first.
 
-    def retain_job(self, job: Job, cache: KvCache) -> None:
-        """Keep an ended job's `cache`, in place of the previous turn of its conversation."""
+    def end_job(self, job: Job, cache: KvCache) -> None:
+        """Keep an ended job's `cache` if a later job may extend it, in place of the cache that it extended."""
         ticket, loaded = job.ticket, job.loaded
-        previous = self._prefixes.get(ticket.prefix_ticket_id)
-        may_be_repeated = ticket.is_resumed and job.computed_count <= ticket.prompt_token_count
-        if previous and ticket.cached_token_count > previous.prompt_token_count and not may_be_repeated:
-            self._evict_prefix(ticket.prefix_ticket_id)
-        size_bytes = loaded.layout.compute_job_memory_bytes(loaded.block_index, job.received_count, 0)
-        expires_at_s = get_monotonic_s() + _compute_retention_s(loaded)
-        self._prefixes[ticket.ticket_id] = _Prefix(cache, loaded, ticket.prompt_token_count, size_bytes, expires_at_s)
-        self.size_bytes += size_bytes
+        has_output = job.computed_count >= ticket.prompt_token_count
+        if previous := self._prefixes.get(ticket.prefix_ticket_id):
+            self._resize_prefix(previous, previous.token_count)
+            may_be_repeated = ticket.is_resumed and job.computed_count <= ticket.prompt_token_count
+            is_replaced = ticket.cached_token_count > previous.prompt_token_count or not ticket.is_retained
+            if has_output and is_replaced and not may_be_repeated:
+                self._evict_prefix(ticket.prefix_ticket_id)
+        if has_output and (ticket.is_retained or job.may_be_resumed):
+            retention_s = _compute_retention_s(loaded) if ticket.is_retained else FAILED_JOB_RETENTION_S
+            prefix = _Prefix(
+                cache, loaded, ticket.prompt_token_count, job.received_count, 0, get_monotonic_s() + retention_s
+            )
+            self._prefixes[ticket.ticket_id] = prefix
+            self._resize_prefix(prefix, prefix.token_count)
+
+    def share_memory(self, job: Job) -> None:
+        """Count the pages of a resumed job's prefix once. Otherwise it would evict those of streams that still wait."""
+        if job.ticket.is_resumed and (prefix := self._prefixes.get(job.ticket.prefix_ticket_id)):
+            self._resize_prefix(prefix, 1)  # The job has copied the last page.
 
     def get_cache(self, job: Job) -> KvCache | None:
         """Return the cache that `job` extends. That of a resumed job may lack some of the cached positions."""
@@ -104,6 +117,11 @@ class Prefixes:
         for ticket_id, prefix in list(self._prefixes.items()):
             if prefix.expires_at_s < now_s or not any(prefix.loaded is loaded for loaded in blocks):
                 self._evict_prefix(ticket_id)
+
+    def _resize_prefix(self, prefix: _Prefix, token_count: int) -> None:
+        size_bytes = prefix.loaded.layout.compute_job_memory_bytes(prefix.loaded.block_index, token_count, 0)
+        self.size_bytes += size_bytes - prefix.size_bytes
+        prefix.size_bytes = size_bytes
 
     def _evict_prefix(self, ticket_id: bytes) -> None:
         prefix = self._prefixes.pop(ticket_id)

@@ -220,6 +220,8 @@ class JobRunner:
         try:
             if not ticket.relayed_edges[block_index]:
                 job.source = self._links.connections[ticket.member_ids[block_index - 1]]
+                if ticket.is_resumed:  # A replacement fetches its output edge from the next member.
+                    self._links.prepare_sending(job.source)
             if not ticket.relayed_edges[block_index + 1]:
                 job.destination = self._links.connections[ticket.member_ids[block_index + 1]]
                 self._links.prepare_sending(job.destination)
@@ -227,7 +229,7 @@ class JobRunner:
             job.fail(FailureCause.LINK, f"there is no link to member_id={error}")
             return None
         if ticket.is_resumed and (failed_job := self.jobs.get(ticket.prefix_ticket_id)):
-            failed_job.end()  # This step overtook its EndJob.
+            failed_job.end(may_be_resumed=True)  # This step overtook its EndJob.
         prefix_cache = self.prefixes.get_cache(job) if job.is_restoring else None
         if job.is_restoring and prefix_cache is None and not ticket.is_resumed:
             job.fail(FailureCause.NO_PREFIX, "the prefix was evicted")
@@ -243,21 +245,22 @@ class JobRunner:
         job.cache = job.block.create_cache(ticket.max_token_count)
         if prefix_cache is not None:
             job.cache.share_prefix(prefix_cache, min(prefix_cache.token_count, ticket.cached_token_count))
+            self.prefixes.share_memory(job)
         if job.is_restoring:
-            start_task(self._restore_prefix(job))
+            start_task(self._restore_prefix(job, sealed))
         self.job_count += 1
         return job
 
-    async def _restore_prefix(self, job: Job) -> None:
+    async def _restore_prefix(self, job: Job, sealed: SealedTicket) -> None:
         job.computed_count = job.cache.token_count if job.cache else 0
         try:
             await self.prefixes.copy_edges(job)
-            await rebuild_cache(job, self.prefixes, self._batcher.add_jobs)
+            await rebuild_cache(job, self.prefixes, self._batcher.add_jobs, sealed)
             job.verify_prefix()
         except ShardexError as error:
             if job.is_running:
                 job.fail(FailureCause.NO_PREFIX, str(error))
-        job.is_restoring = False
+        job.end_restoring()
         self.prefixes.make_room(self.get_memory_limit_bytes() - self.reserved_bytes, 0)
         if job.pending_steps and job.is_running:
             self._batcher.add_jobs([job])
@@ -339,8 +342,7 @@ class JobRunner:
         self._batcher.remove_job(job)
         self.reserved_bytes -= job.reserved_bytes
         self._spool.end_ticket(ticket_id)
-        if job.ticket.is_retained and job.computed_count >= job.ticket.prompt_token_count:
-            self.prefixes.retain_job(job, cache)
+        self.prefixes.end_job(job, cache)
         if session := self._sessions.get(job.gateway.peer_id):
             session.unreleased_ids.add(ticket_id)
 
@@ -350,7 +352,7 @@ class JobRunner:
 
     def _handle_end(self, _: Connection, message: EndJob) -> None:
         if job := self.jobs.get(message.ticket_id):
-            job.end()
+            job.end(message.may_be_resumed)
         else:
             self._cancelled_ids[message.ticket_id] = None
             if len(self._cancelled_ids) > _MAX_CANCELLED_COUNT:

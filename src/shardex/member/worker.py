@@ -64,7 +64,7 @@ class Worker:
         node.reachability.handle_address_change = self._links.close_stale_links
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
         self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links, self._spool)
-        EvidenceServer(node, behavior, self._spool)
+        EvidenceServer(node, behavior, self._spool, self._sessions)
         Recomputer(node, behavior, self._blocks)
         node.endpoint.on_message(OpenSession, self._open_session, Role.GATEWAY)
         node.endpoint.on_message(ExpireJobs, self._expire_jobs, Role.GATEWAY)

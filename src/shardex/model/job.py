@@ -4,7 +4,7 @@ All values are little-endian. The input of the first block is one uint32 token I
 input, and the output of every block but the last, is one state per position, as `wire.py` encodes it. The output of
 the last block has one row per sampled position: the float32 state before the final norm, then a uint32 token ID.
 In a mixture of experts, the routing digests of all layers so far follow the state in every output row, and a
-chain's last edge starts with the trace that `routing.py` describes.
+chain's last edge starts with the trace that `expert_routing.py` describes.
 """
 
 from msgspec import Struct

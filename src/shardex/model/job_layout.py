@@ -4,7 +4,7 @@ import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, Array
-from shardex.model.execution.routing import DIGEST_DTYPE, insert_digests
+from shardex.model.expert_routing import DIGEST_DTYPE, insert_digests
 from shardex.model.job import (
     TOKEN_SIZE_BYTES,
     TRACE_STRIDE,

@@ -13,7 +13,8 @@ TARGET_GARBAGE_COUNT = 10_000  # Unreachable objects per collection.
 MAX_ROUTINE_PAUSE_S = 0.15
 MAX_GROWTH_FACTOR = 2
 _MMAP_THRESHOLD_BYTES = 8 << 20
-_M_ARENA_MAX = -8  # From glibc's malloc.h.
+_TLS_BUFFER_SIZE_BYTES = 256 << 10  # uvloop's SSL_READ_MAX_SIZE.
+_M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8  # From glibc's malloc.h.
 _MAX_ARENA_COUNT = 1
 
 
@@ -26,13 +27,25 @@ def raise_heap_thresholds() -> None:
     bytes(_MMAP_THRESHOLD_BYTES)
 
 
+def map_tls_buffers() -> None:
+    """uvloop gives each HTTPS connection a read buffer, of which a request touches a few pages.
+
+    On the heap it takes the place of freed tensors, and keeps all of their pages resident. See journal/memory.md.
+    """
+    _set_heap_option(_M_MMAP_THRESHOLD, _TLS_BUFFER_SIZE_BYTES)
+
+
 def limit_heap_arenas() -> None:
     """Make all threads use the main arena, the only one whose free top `malloc_trim` releases.
 
     Call this before any thread starts: later threads share every arena that exists by then.
     """
+    _set_heap_option(_M_ARENA_MAX, _MAX_ARENA_COUNT)
+
+
+def _set_heap_option(option: int, value: int) -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_ARENA_MAX, _MAX_ARENA_COUNT)
+        mallopt(option, value)
 
 
 def trim_heap() -> None:

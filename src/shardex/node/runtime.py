@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any
 from shardex.cache.shard_cache import ShardCache
 from shardex.errors import InvalidInputError, ShardexError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.node.config import NodeConfig, parse_address
 from shardex.node.directory import NodeDirectory, hold_lock
 from shardex.node.enrolment import enrol_node, ensure_certificate
@@ -31,6 +30,7 @@ from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.messages import NodeAddress, Request, ResponseT
 from shardex.trust.identity import ORIGIN_ROLES, SERVICE_ROLES, Identity, Role
+from shardex.trust.manifest_signing import verify_manifest
 from shardex.trust.revocation import Revocation, RevocationKind
 from shardex.trust.state import TrustState
 

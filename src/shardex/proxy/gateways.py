@@ -32,13 +32,14 @@ PROBE_TICK_COUNT = 4  # Between probes.
 IDLE_PROBE_TICK_COUNT = 20  # Between the probes of an unhealthy gateway without requests.
 SLOW_TICK_COUNT = 3
 MIN_HANG_TICK_COUNT = 5
-MAX_AGE_PER_SILENT_TICK = 4  # In ticks, of a request that leaves before HANG_TICK_COUNT.
+MAX_AGE_PER_SILENT_TICK = 8  # In ticks, of a request that leaves before HANG_TICK_COUNT.
 HANG_TICK_COUNT = 12
 PROBE_TIMEOUT_TICK_COUNT = 80  # The requests of a silent gateway then end, even if no other is healthy.
 MAX_REFUSAL_COUNT = 3  # Most causes of a 503 are the same at every gateway.
 MAX_REDIRECT_COUNT = 16  # With two sites, one request in 65,536 then stays at its scheduler's.
 MAX_INTERRUPTION_COUNT = 64
 RESUME_TIMEOUT_S = 30.0
+OUTAGE_TIMEOUT_S = 120.0  # Added while the gateways refuse, because holds do not expire while leases have.
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
 _BUSY_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
@@ -118,7 +119,8 @@ class GatewayPool:
         while True:
             try:
                 status = await self._try_gateways(send, joiner, seed, MAX_REFUSAL_COUNT if is_repeatable else 1)
-                if not (joiner.has_events and status in _BUSY_STATUSES and get_monotonic_s() < deadline_s):
+                is_held = joiner.has_events and get_monotonic_s() < deadline_s + OUTAGE_TIMEOUT_S
+                if not (is_held and status in _BUSY_STATUSES):
                     return status
             except ConnectError:
                 if get_monotonic_s() >= deadline_s:

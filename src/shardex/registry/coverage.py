@@ -27,7 +27,7 @@ class Coverage:
         return self._get_model(manifest).holder_counts
 
     def count_chains(self, manifest: VerifiedManifest) -> dict[str, int]:
-        """Return the number of whole chains by the ID of each scheduler of the model. One with 0 may have standbys."""
+        """Return the number of whole chains by the ID of each scheduler of the model. Standbys may complete one."""
         return self._get_model(manifest).chain_counts
 
     def _discard_model(self, partition_id: str, _: object) -> None:
@@ -41,12 +41,15 @@ class Coverage:
 
     def _count_model(self, manifest_id: str, block_count: int) -> _ModelCoverage:
         counts = collections.defaultdict[str, list[int]](lambda: [0] * block_count)  # By scheduler and block index.
+        standby_user_ids = set()
         for partition_id, scheduler_id in self._registry.ownership.map_schedulers(manifest_id).items():
             totals, record = counts[scheduler_id], self._registry.coverage.rows.get(partition_id)
             for index, count in enumerate(record.holder_counts if record else ()):
                 totals[index] += count
+            if record and record.uses_standbys:
+                standby_user_ids.add(scheduler_id)
         working = [each for scheduler_id, each in counts.items() if scheduler_id not in self._registry.outages.rows]
         return _ModelCoverage(
             [sum(each[index] for each in working) for index in range(block_count)],
-            {scheduler_id: min(each) for scheduler_id, each in counts.items()},
+            {scheduler_id: min(each) or int(scheduler_id in standby_user_ids) for scheduler_id, each in counts.items()},
         )

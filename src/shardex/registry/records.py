@@ -59,6 +59,7 @@ class CoverageRecord(Struct, frozen=True, array_like=True, gc=False):
 
     holder_counts: tuple[int, ...]  # Of those that are admitted, and not suspended.
     max_token_counts: tuple[int, ...]  # Of the longest request that one of them can hold; 0 without a member.
+    uses_standbys: bool = False  # Standbys at its scheduler serve every block whose holders are all absent or loading.
 
 
 class Epoch(Struct, frozen=True, array_like=True, gc=False):

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from shardex.errors import NotFoundError, RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.registry.commands import Command, CommandOrder
 from shardex.registry.holdings import Holdings
 from shardex.registry.ownership import Ownership
@@ -40,6 +39,7 @@ from shardex.store.row_batcher import RowBatcher
 from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
 from shardex.tasks import retry_until_available
 from shardex.trust.identity import Role
+from shardex.trust.manifest_signing import verify_manifest
 from shardex.trust.revocation import Revocation, RevocationKind
 
 MAX_REASON_LENGTH = 1000

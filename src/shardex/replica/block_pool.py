@@ -11,6 +11,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.execution.block import Block
+from shardex.model.execution.streamed_block import StreamedBlock
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.loading import BlockParts, get_block_file, load_block
 from shardex.node.runtime import Node
@@ -126,6 +127,8 @@ class BlockPool:
             is_expired = get_monotonic_s() - entry.used_at_s > IDLE_TIMEOUT_S
             if not entry.holder_count and (is_expired or self._node.trust.is_revoked(entry.manifest)):
                 self._drop_entry(key)
+            elif entry.block and not (entry.holder_count or isinstance(entry.block, StreamedBlock)):
+                entry.block.release_spare_memory()  # Its free KV pages may exceed a small block's weights.
         self._report_free_bytes()
 
     def _require_memory(self, key: _EntryKey, manifest: VerifiedManifest, size_bytes: int) -> None:

@@ -1,13 +1,17 @@
-"""A bounded queue of jobs to judge. Jobs of one block are replayed together, in a thread if they are large."""
+"""A bounded queue of jobs to judge. Jobs of one block are replayed together, in a thread if they are large.
+
+A free core goes to the oldest job, so a burst delays no check by much more than the burst's own work.
+One batch in ROUND_ROBIN_INTERVAL goes to the next model and block instead, so one backlog does not stop the others.
+"""
 
 import asyncio
 import bisect
 import collections
 import contextlib
+import functools
 import itertools
-import math
 import sys
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from typing import Any, NamedTuple
@@ -26,7 +30,9 @@ from shardex.model.job import JobInput
 from shardex.tasks import start_task
 
 MAX_QUEUED_JOB_COUNT = 8192
-# A batch that runs longer stops excluding other models from its core; the operating system then divides the time.
+ROUND_ROBIN_INTERVAL = 4
+URGENT_AGE_S = 15.0  # An urgent claim counts as this much older. Strict priority could starve the others.
+# A batch that has had this much of a core stops excluding other models; the operating system then divides the time.
 TIME_SLICE_S = 0.25
 MAX_EXTRA_THREAD_COUNT = 64
 # Gateways start a model's checks at one instant, and their calls then arrive within about this time.
@@ -57,8 +63,8 @@ class Claim(NamedTuple):
     job: JobInput
     output: bytes
     compute_results: Callable[[Block, Sequence[tuple[JobInput, bytes]]], Sequence[Any]] = judge_jobs
-    age_s: float = 0.0  # On arrival. A claim that another replica had queued precedes newer ones.
-    is_urgent: bool = False  # It precedes its model's other claims, and those of other models unless it is large.
+    age_s: float = 0.0  # Of its check, on arrival.
+    is_urgent: bool = False
 
     @property
     def size_bytes(self) -> int:
@@ -78,20 +84,20 @@ class _ModelQueue:
         self.layout = ChainLayout(manifest.content)
         self.max_batch_size_bytes = LARGE_BLOCK_MAX_BATCH_SIZE_BYTES if is_large else MAX_BATCH_SIZE_BYTES
         self.claims: dict[int, collections.deque[Claim]] = {}  # By block index in round-robin order; oldest first.
-        self.batch_slots = asyncio.Semaphore(LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count)
+        self.free_batch_count = LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count
         self.emptied_at_s = 0.0
-        self.started_at_s = 0.0  # Of its latest batch; infinite while it waits for a core.
+        self.delay_timer: asyncio.TimerHandle | None = None  # While its first batch waits for more claims.
         self.queued_at_s: dict[bytes, float] = {}  # Of unanswered claims, by key, in order of arrival.
         # Of unanswered calls. A retry counts again, because it holds its own copy of the tensors.
         self.job_count = 0
         self.size_bytes = 0
 
-    def find_urgent_block(self) -> int | None:
-        return next((index for index, claims in self.claims.items() if claims and claims[0].is_urgent), None)
+    def rank_claim(self, claim: Claim) -> float:
+        return self.queued_at_s[claim.key] - claim.age_s - URGENT_AGE_S * claim.is_urgent
 
 
 class JudgeQueue:
-    """Models take turns on the cores. Verdicts are cached by key, so a retry does not repeat the work.
+    """Verdicts are cached by key, so a retry does not repeat the work.
 
     A large check lowers the capacity to `get_spare_bytes()`. An empty queue takes any call, which evicts idle blocks.
     """
@@ -109,13 +115,12 @@ class JudgeQueue:
         self.judged_count = 0
         self._hold_block = hold_block
         self._max_size_bytes = max_size_bytes
-        # Each model waits for one slot at a time, so the semaphore's FIFO order is round robin over the models.
-        self._core_slots = asyncio.Semaphore(thread_count)
+        self._core_holders: set[asyncio.Task[None]] = set()  # The batches that are within their time slice.
+        self._batch_count = self._computing_count = 0
         self._executor = ThreadPoolExecutor(thread_count + MAX_EXTRA_THREAD_COUNT, "judge")
-        self._queues: dict[str, _ModelQueue] = {}
-        self._urgent_queues: set[_ModelQueue] = set()  # They may have urgent claims that have not started.
+        self._queues: dict[str, _ModelQueue] = {}  # By manifest ID, in round-robin order.
         self._thread_count = thread_count
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()  # One per running batch.
         self._pending: dict[bytes, asyncio.Future[Any]] = {}
         self._finished: collections.OrderedDict[bytes, Verdict] = collections.OrderedDict()
 
@@ -143,10 +148,13 @@ class JudgeQueue:
     def withdraw_claim(self, manifest_id: str, block_index: int, key: bytes) -> None:
         """If the claim is queued and has not started, remove it. Its callers get OverloadedError."""
         queue = self._queues.get(manifest_id)
-        claims = queue.claims.get(block_index) if queue else None
-        if claims and (index := next((i for i, each in enumerate(claims) if each.key == key), None)) is not None:
+        if queue is None or (claims := queue.claims.get(block_index)) is None:
+            return
+        if (index := next((index for index, each in enumerate(claims) if each.key == key), None)) is not None:
             self._pop_future(claims[index]).set_exception(OverloadedError("a gateway withdrew the job"))
-            del claims[index]  # Only `_drain_queue` removes an empty deque, because it runs while there is one.
+            del claims[index]
+            if not claims:
+                del queue.claims[block_index]
 
     def measure_backlogs_s(self) -> dict[str, float]:
         """Return the age of each model's oldest unanswered claim, by manifest ID."""
@@ -154,6 +162,8 @@ class JudgeQueue:
         return {key: now_s - next(iter(queue.queued_at_s.values())) for key, queue in queues if queue.queued_at_s}
 
     def close(self) -> None:
+        for queue in self._queues.values():
+            queue.claims.clear()
         for task in self._tasks:
             task.cancel()
         for future in self._pending.values():
@@ -185,57 +195,72 @@ class JudgeQueue:
 
     def _add_claim(self, claim: Claim) -> asyncio.Future[Any]:
         queue = self._queues[claim.manifest.manifest_id]
-        if not queue.claims:
-            self._start_task(self._drain_queue(queue))
+        if not (queue.claims or queue.delay_timer):
+            delay_s = compute_batch_delay_s(get_monotonic_s() - queue.emptied_at_s)
+            queue.delay_timer = asyncio.get_running_loop().call_later(delay_s, self._end_delay, queue)
         self._pending[claim.key] = future = asyncio.get_running_loop().create_future()
         queue.queued_at_s[claim.key] = get_monotonic_s()
-        claims = queue.claims.setdefault(claim.block_index, collections.deque())
-        bisect.insort(claims, claim, key=lambda each: (not each.is_urgent, queue.queued_at_s[each.key] - each.age_s))
-        if claim.is_urgent and not queue.is_large:
-            self._urgent_queues.add(queue)
+        bisect.insort(queue.claims.setdefault(claim.block_index, collections.deque()), claim, key=queue.rank_claim)
         return future
 
     def _pop_future(self, claim: Claim) -> asyncio.Future[Any]:
         del self._queues[claim.manifest.manifest_id].queued_at_s[claim.key]
         return self._pending.pop(claim.key)
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        self._tasks.add(task := start_task(coroutine))
-        task.add_done_callback(self._tasks.discard)
+    def _end_delay(self, queue: _ModelQueue) -> None:
+        queue.delay_timer = None
+        self._start_batches()
 
-    async def _drain_queue(self, queue: _ModelQueue) -> None:
-        await asyncio.sleep(compute_batch_delay_s(get_monotonic_s() - queue.emptied_at_s))
-        while queue.claims:
-            await queue.batch_slots.acquire()
-            queue.started_at_s = math.inf
-            while self._must_yield(queue):
-                await asyncio.sleep(MAX_BATCH_DELAY_S)
-            await self._core_slots.acquire()
-            urgent_index = queue.find_urgent_block()
-            block_index = next(iter(queue.claims)) if urgent_index is None else urgent_index
-            claims, queue.started_at_s = queue.claims.pop(block_index), get_monotonic_s()
-            self._start_task(self._run_in_slots(queue, _take_batch(claims, queue.max_batch_size_bytes)))
+    def _start_batches(self) -> None:
+        while len(self._core_holders) < self._thread_count and (selection := self._select_block()):
+            queue, block_index = selection
+            claims = queue.claims.pop(block_index)
+            batch = _take_batch(claims, queue.max_batch_size_bytes)
             if claims:
                 queue.claims[block_index] = claims
-        queue.emptied_at_s = get_monotonic_s()
+            elif not queue.claims:
+                queue.emptied_at_s = get_monotonic_s()
+            self._queues[batch[0].manifest.manifest_id] = self._queues.pop(batch[0].manifest.manifest_id)
+            self._batch_count += 1
+            queue.free_batch_count -= 1
+            self._tasks.add(task := start_task(self._run_batch(queue, batch)))
+            self._core_holders.add(task)
+            task.add_done_callback(functools.partial(self._end_batch, queue))
 
-    def _must_yield(self, queue: _ModelQueue) -> bool:
-        """A model whose batch has run for TIME_SLICE_S may be waiting for a download, and holds up no other."""
-        self._urgent_queues = {each for each in self._urgent_queues if each.find_urgent_block() is not None}
-        min_started_at_s = get_monotonic_s() - TIME_SLICE_S
-        is_other_urgent = any(each.started_at_s > min_started_at_s for each in self._urgent_queues)
-        return is_other_urgent and queue.find_urgent_block() is None
+    def _select_block(self) -> tuple[_ModelQueue, int] | None:
+        queues = (each for each in self._queues.values() if each.free_batch_count and not each.delay_timer)
+        ranks = {
+            (queue, index): queue.rank_claim(claims[0]) for queue in queues for index, claims in queue.claims.items()
+        }
+        if self._batch_count % ROUND_ROBIN_INTERVAL == 1:
+            return next(iter(ranks), None)
+        return min(ranks, key=ranks.__getitem__, default=None)
 
-    async def _run_in_slots(self, queue: _ModelQueue, batch: list[Claim]) -> None:
-        with contextlib.ExitStack() as core_slot:
-            core_slot.callback(self._core_slots.release)
-            timer = asyncio.get_running_loop().call_later(TIME_SLICE_S, core_slot.close)
+    def _release_core(self, task: asyncio.Task[None] | None) -> None:
+        self._core_holders.discard(task)
+        self._start_batches()
+
+    def _end_batch(self, queue: _ModelQueue, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        queue.free_batch_count += 1
+        self._release_core(task)
+
+    @contextlib.asynccontextmanager
+    async def _limit_core_use(self, holding: AbstractAsyncContextManager[Block]) -> AsyncIterator[Block]:
+        """Release the calling batch's core if `holding` has to wait, or else after the time slice."""
+        loop, task = asyncio.get_running_loop(), asyncio.current_task()
+        release = loop.call_soon(self._release_core, task)
+        async with holding as block:
+            release.cancel()
+            self._computing_count += 1
+            # Batches that share a core are slower, so a fixed duration would start ever more threads.
+            duration_s = TIME_SLICE_S * max(1, self._computing_count / self._thread_count)
+            timer = loop.call_later(duration_s, self._release_core, task)
             try:
-                if batch:
-                    await self._run_batch(queue, batch)
+                yield block
             finally:
                 timer.cancel()
-                queue.batch_slots.release()
+                self._computing_count -= 1
 
     async def _run_batch(self, queue: _ModelQueue, batch: list[Claim]) -> None:
         """A conviction on a large block takes minutes, so each of its verdicts is delivered before the next job."""
@@ -245,7 +270,7 @@ class JudgeQueue:
         try:
             position_count = max(_count_rows(layout, group)[0] for group in groups)
             working_bytes = estimate_working_memory_bytes(manifest.content, block_index, position_count)
-            async with self._hold_block(manifest, block_index, working_bytes) as block:
+            async with self._limit_core_use(self._hold_block(manifest, block_index, working_bytes)) as block:
                 while groups:
                     results = await self._compute_results(block, layout, groups[0])
                     for claim, result in zip(groups.popleft(), results, strict=True):
@@ -285,8 +310,6 @@ def _count_rows(layout: ChainLayout, claims: list[Claim]) -> tuple[int, int]:
 
 
 def _take_batch(queue: collections.deque[Claim], max_size_bytes: int) -> list[Claim]:
-    if not queue:  # All of its claims were withdrawn.
-        return []
     batch = [queue.popleft()]
     size_bytes = batch[0].size_bytes
     while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= max_size_bytes:

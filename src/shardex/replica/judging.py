@@ -4,6 +4,8 @@ import asyncio
 import functools
 import logging
 
+from msgspec.structs import replace
+
 from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digests
 from shardex.audit.judge import BIAS_SIGNS, estimate_check_memory_bytes, judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
@@ -103,9 +105,9 @@ class Judge:
         job = create_probe_input(manifest.content, request.block_index, request.seed)
         self._require_memory(manifest, request.block_index, job)
         key = compute_claim_key(request.manifest_id, request.block_index, request.seed, compute_digest(request.output))
-        verdict: Verdict = (
-            await self._queue.judge_claims([Claim(key, manifest, request.block_index, job, request.output)])
-        )[0]
+        # A loss of members fills the queue with checks just when placement needs new holders, and a probe is short.
+        claim = Claim(key, manifest, request.block_index, job, request.output, is_urgent=True)
+        verdict: Verdict = (await self._queue.judge_claims([claim]))[0]
         return verdict
 
     async def answer_replay(self, connection: Connection, request: ReplayBlock) -> bytes:
@@ -113,7 +115,7 @@ class Judge:
         job, run_index = request.job, request.noisy_run_index
         if run_index is not None and not 0 <= run_index < len(BIAS_SIGNS):
             raise InvalidInputError(f"noisy_run_index={run_index} is not 0 to {len(BIAS_SIGNS) - 1}")
-        key = await asyncio.to_thread(compute_claim_key, request)
+        key = await asyncio.to_thread(compute_claim_key, replace(request, age_s=0.0))
         claim = Claim(
             key,
             manifest,
@@ -121,15 +123,15 @@ class Judge:
             job,
             b"",
             lambda block, _: [replay_job(block, job, run_index, request.routing)],
+            request.age_s,
         )
         output: bytes = (await self._queue.judge_claims([claim]))[0]
         return output
 
     async def answer_tokens(self, connection: Connection, request: JudgeTokens) -> Verdict:
         manifest = await self._get_manifest(request.manifest_id, request.block_index)
-        claim = Claim(
-            compute_claim_key(request), manifest, request.block_index, request.job, request.output, judge_tokens
-        )
+        key = compute_claim_key(replace(request, age_s=0.0))
+        claim = Claim(key, manifest, request.block_index, request.job, request.output, judge_tokens, request.age_s)
         verdict: Verdict = (await self._queue.judge_claims([claim]))[0]
         return verdict
 

@@ -11,7 +11,6 @@ from shardex.cache.layout import ShardKey, get_shard_keys
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnauthorizedError
 from shardex.manifest.schema import FileEntry, VerifiedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
 from shardex.registry.machines import Machines
@@ -20,6 +19,7 @@ from shardex.replica.heartbeats import Heartbeats
 from shardex.replica.seeded_file import SeededFile
 from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
+from shardex.trust.manifest_signing import verify_manifest
 
 # Of one publisher's models that are being uploaded, and are not yet registered.
 MAX_UPLOAD_COUNT = 128

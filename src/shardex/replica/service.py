@@ -31,7 +31,7 @@ from shardex.trust.identity import Role
 
 _BLOCK_SWEEP_INTERVAL_S = 5.0
 _MIN_QUEUE_SIZE_BYTES = 8 << 20
-_TENSOR_COPY_COUNT = 2  # A queued tensor is in memory decoded, and in its message.
+_TENSOR_COPY_COUNT = 2  # While a tensor is decoded, its message is in memory too.
 _BLOCK_SHARE_OF_MEMORY, _QUEUE_SHARE_OF_MEMORY = 3 / 4, 1 / 8
 _MAX_PREFIX_SHARE_OF_MEMORY = 1 / 4  # Taken from the blocks' share while they leave it unused.
 

@@ -86,7 +86,7 @@ class TrialResult(Struct):
     failed_count: int
     duration_s: float
     mispriced_count: int  # Answers whose jobs were not paid exactly once for each position of each block.
-    overcharged_credit: int  # What the requester spent beyond the credit and fees in its responses.
+    overcharged_credit: int  # The requester's net spending, less what its responses owe after the convictions.
     unexplained_count: int  # Wrong answers on which no paid member logged a deviation.
     traceback_count: int  # In the nodes' logs. A behavior that raises an exception does not test its strategy.
 
@@ -178,8 +178,14 @@ class _Trial:
         return list(itertools.dropwhile(lambda entry: entry.ticket_id != ticket_id.hex(), entries))
 
     async def read_spent_credit(self) -> int:
+        """Exclude refunds, and the reversed charges of answers whose member was convicted during their commit."""
+        async with asyncio.timeout(DRAIN_TIMEOUT_S):
+            while (await self._admin.get_json("/v1/ledger"))["totals"]["unrefunded"]:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+        await asyncio.sleep(_POLL_INTERVAL_S)  # A balance lags the ledger.
         async with ApiClient(self._description.api_urls, self._description.api_key) as client:
-            return int((await client.get_json("/v1/balance"))["spent_credit"])
+            balance = await client.get_json("/v1/balance")
+        return int(balance["spent_credit"] - balance["refunded_credit"])
 
     async def wait_for_checks(self) -> AuditView:
         while True:
@@ -241,6 +247,10 @@ async def run_trial(
         audits = await asyncio.wait_for(trial.wait_for_checks(), DRAIN_TIMEOUT_S)
         members = await trial.read_outcomes()
         spent_credit = await trial.read_spent_credit() - initial_spent_credit
+        owed_credit = trial.fee + sum(each.acknowledged_credit for each in members if each.state != "convicted")
+        # A conviction does not refund settled credit, some of which the treasury may have paid.
+        settled_credit = sum(each.kept_credit for each in members if each.state == "convicted")
+        owed_credit += min(max(spent_credit - owed_credit, 0), settled_credit)
         return TrialResult(
             members=members,
             audits=audits,
@@ -251,7 +261,7 @@ async def run_trial(
             failed_count=trial.failed_count,
             duration_s=duration_s,
             mispriced_count=trial.mispriced_count,
-            overcharged_credit=spent_credit - trial.acknowledged_credits.total() - trial.fee,
+            overcharged_credit=spent_credit - owed_credit,
             unexplained_count=await trial.attribute_wrong_answers(members),
             traceback_count=sum(map(_count_tracebacks, description.nodes)),
         )

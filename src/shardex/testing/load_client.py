@@ -25,9 +25,12 @@ from shardex.testing.workloads import Arrival, create_request_body
 FIRST_TOKEN_DEADLINE_S = 2.0
 TOKEN_DEADLINE_S = 0.2
 LATE_RESPONSE_TIMEOUT_S = 30.0  # How long after its last deadline a response is abandoned.
+MIN_PAUSE_S = 1.5  # Between two tokens.
 MAX_OPEN_REQUEST_COUNT = 8192  # Per client process; further arrivals fail unsent.
 
 Outcome = Literal["completed", "open", "refused", "failed"]  # The client closes an open stream when a steady run ends.
+# A later token is late by a pause if the stream has had one, and otherwise by its pace.
+LateCause = Literal["first_token", "pause", "pace", "end"]
 
 
 class TargetModel(Struct, frozen=True):
@@ -62,7 +65,8 @@ class RequestResult(Struct, gc=False):
     arrival: Arrival
     outcome: Outcome = "failed"
     error: str = ""
-    is_late: bool = False
+    late_cause: LateCause | None = None  # Of the first missed deadline, as is the next.
+    missed_deadline_s: float = 0.0
     is_slow: bool = False  # A token was late if the allowance per token starts at the actual first token.
     sent_s: float = 0.0
     first_token_s: float | None = None
@@ -78,6 +82,10 @@ class RequestResult(Struct, gc=False):
     try_count: int = 0  # HTTP requests other than redirected ones, and connections that failed.
     interruption_count: int = 0  # Lost connections after which it tried to resume.
     measured_token_count: int = 0  # The tokens that arrived from time 0 until the end of a steady run.
+
+    @property
+    def is_late(self) -> bool:
+        return self.late_cause is not None
 
 
 class _Choice(Struct, gc=False):
@@ -163,6 +171,8 @@ class _Exchange:
         self._result = result
         self._scheduled_s = scheduled_s
         self._token_ids: list[int] = []
+        self._token_received_s = 0.0  # Of the latest one.
+        self._has_paused = False
         self._joiner = EventJoiner(target.is_resuming)
         self._error_body = b""
 
@@ -184,7 +194,20 @@ class _Exchange:
                 deadline_s = self._model.get_deadline_s(len(self._token_ids))
         result.token_ids, result.interruption_count = tuple(self._token_ids), self._joiner.interruption_count
         result.ended_s = self._get_elapsed_s()
-        result.is_late |= result.ended_s > deadline_s
+        self._check_deadline(result.ended_s, deadline_s)
+
+    def _check_deadline(self, elapsed_s: float, deadline_s: float) -> None:
+        """Call this for each event with tokens before adding them, and for the stream's end."""
+        result, token_count = self._result, len(self._token_ids)
+        self._has_paused |= token_count > 0 and elapsed_s > self._token_received_s + MIN_PAUSE_S
+        self._token_received_s = elapsed_s
+        if elapsed_s <= deadline_s or result.is_late:
+            return
+        result.missed_deadline_s = deadline_s
+        if 0 < token_count < result.arrival.output_tokens:
+            result.late_cause = "pause" if self._has_paused else "pace"
+        else:
+            result.late_cause = "end" if token_count else "first_token"
 
     def _get_elapsed_s(self) -> float:
         return time.monotonic() - self._scheduled_s
@@ -231,7 +254,7 @@ class _Exchange:
             if result.first_token_s is None:
                 result.first_token_s = elapsed_s
             deadline_s = self._model.get_deadline_s(len(self._token_ids))
-            result.is_late |= elapsed_s > deadline_s
+            self._check_deadline(elapsed_s, deadline_s)
             result.is_slow |= elapsed_s - result.first_token_s > deadline_s - self._model.get_deadline_s(0)
             self._token_ids += event.choices[0].token_ids
             if 0 <= result.arrival.arrival_s + elapsed_s < self._end_s:

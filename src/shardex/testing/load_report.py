@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from shardex.cluster.description import NodeDescription
 from shardex.testing.answers import can_alter_answers
-from shardex.testing.load_client import RequestResult
+from shardex.testing.load_client import LateCause, RequestResult
 from shardex.testing.load_monitor import (
     MemoryReport,
     Sample,
@@ -33,6 +33,8 @@ class SecondReport(Struct):
     failed_count: int
     first_token_p99_ms: float | None
     miss_counts: dict[int, int]  # By model index.
+    # Unlike the others, these are the run's late requests whose first missed deadline was in this second.
+    late_counts: dict[LateCause, int]
 
 
 class LoadReport(Struct, kw_only=True):
@@ -157,8 +159,12 @@ def _summarize_seconds(
     results: Sequence[RequestResult], duration_s: float, wrong_request_ids: set[str]
 ) -> list[SecondReport]:
     groups: list[list[RequestResult]] = [[] for _ in range(math.ceil(duration_s))]
+    late_counts = [Counter[LateCause]() for _ in groups]
     for result in results:
         groups[min(int(result.arrival.arrival_s), len(groups) - 1)].append(result)
+        if result.late_cause and result.outcome in SERVED_OUTCOMES:
+            second = int(result.arrival.arrival_s + result.missed_deadline_s)
+            late_counts[min(second, len(groups) - 1)][result.late_cause] += 1
     return [
         SecondReport(
             second=second,
@@ -170,6 +176,7 @@ def _summarize_seconds(
             miss_counts=dict(
                 Counter(result.arrival.model_index for result in group if not _is_on_time(result, wrong_request_ids))
             ),
+            late_counts=dict(late_counts[second]),
         )
         for second, group in enumerate(groups)
     ]

@@ -199,7 +199,9 @@ class Responder(Generic[_ConnectionT]):
                 state.reserved_bytes = call.max_response_size_bytes
                 if state.is_cancelled:
                     return
-            body = _encoder.encode(await self._dispatcher.dispatch_request(self._connection, call.body))
+            response = self._dispatcher.dispatch_request(self._connection, call.body)
+            call.body = Raw()  # The handler has a decoded copy, and may wait for long.
+            body = _encoder.encode(await response)
             if len(body) <= MAX_SMALL_SIZE_BYTES:
                 self._connection.send(Reply(call.call_id, Raw(body)))
             elif not state.is_cancelled:

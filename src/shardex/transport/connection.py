@@ -33,7 +33,6 @@ from shardex.transport.messages import (
 from shardex.transport.reassembly import Reassembly
 from shardex.transport.sender import HEADER_SIZE_BYTES, Sender
 from shardex.transport.tls import TlsStream
-from shardex.transport.upgrade_notice import create_upgrade_notices
 from shardex.trust.identity import SERVICE_ROLES, Role
 
 logger = logging.getLogger(__name__)
@@ -181,12 +180,6 @@ class Connection(TlsStream):
             self._handle_frame(memoryview(frame))
 
     def _handle_frame(self, frame: memoryview) -> None:
-        if self._is_peer_outdated:
-            self._charge_allowance(len(frame))
-            for notice in create_upgrade_notices(frame):
-                self._charge_allowance(0)
-                self.send(notice)
-            return
         self.frame_count += 1
         self._bytes_since_checkpoint += len(frame)
         self._handle_messages(frame)

@@ -81,7 +81,7 @@ class Dispatcher(Generic[ConnectionT]):
             raise UnauthorizedError(f"role={connection.peer_role} may not send {type(message).__name__}")
         return handler(connection, message) is True
 
-    async def dispatch_request(self, connection: ConnectionT, body: msgspec.Raw) -> object:
+    def dispatch_request(self, connection: ConnectionT, body: msgspec.Raw) -> Awaitable[object]:
         try:
             name = msgspec.msgpack.decode(body, type=_Tag).name
             if name not in self._request_routes:
@@ -92,7 +92,8 @@ class Dispatcher(Generic[ConnectionT]):
             request: object = msgspec.msgpack.decode(body, type=request_type)
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise ProtocolError(f"malformed request: {error}") from None
-        return await handler(connection, request)
+        response: Awaitable[object] = handler(connection, request)
+        return response
 
     def _build_frame_decoder(self) -> None:
         union = _create_union([*TRANSPORT_MESSAGE_TYPES, *self._message_routes])

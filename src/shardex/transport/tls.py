@@ -18,7 +18,6 @@ from shardex.trust.identity import Role
 HANDSHAKE_TIMEOUT_S = 20.0
 DEAD_PEER_TIMEOUT_S = 20
 APPLICATION_PROTOCOL = "shardex/4"
-PREVIOUS_PROTOCOLS = ("shardex/3", "shardex/2", "shardex/1")  # Accepted only to tell the peer to upgrade.
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
 _SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES
@@ -44,7 +43,7 @@ def create_context(credentials: Credentials, is_server: bool, allow_anonymous: b
     context.check_hostname = False  # A peer is identified by its node ID and role, not by its address.
     context.verify_mode = ssl.CERT_OPTIONAL if allow_anonymous else ssl.CERT_REQUIRED
     context.load_verify_locations(cadata=credentials.authority_pem)
-    context.set_alpn_protocols([APPLICATION_PROTOCOL, *PREVIOUS_PROTOCOLS] if is_server else [APPLICATION_PROTOCOL])
+    context.set_alpn_protocols([APPLICATION_PROTOCOL])
     if is_server:
         context.num_tickets = 0
     if credentials.certificate_path:
@@ -75,7 +74,6 @@ class TlsStream(asyncio.Protocol):
         self.observer: Observer | None = None  # Only until the first bytes arrive at a listener.
         self.handshake_pool: HandshakePool | None = None  # Without one, the handshake runs on the event loop.
         self.is_closed = False
-        self._is_peer_outdated = False
         self._peer_issuer: object = None  # `getpeercert` raises ValueError once the peer has sent an alert.
         self.close_reason = "closed by the peer"
         self._loop = asyncio.get_running_loop()
@@ -181,9 +179,6 @@ class TlsStream(asyncio.Protocol):
             self._tls.do_handshake()
         finally:
             self._send_ciphertext()
-        if self._tls.selected_alpn_protocol() in PREVIOUS_PROTOCOLS:
-            self._is_peer_outdated = True  # The stream never opens, and `timer` closes it.
-            return
         if self._tls.selected_alpn_protocol() != APPLICATION_PROTOCOL:
             raise UnavailableError(f"the peer does not support protocol {APPLICATION_PROTOCOL}; upgrade the older node")
         if certificate := self._tls.getpeercert():

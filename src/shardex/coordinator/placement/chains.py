@@ -64,12 +64,13 @@ class ChainMover:
         self._generator = generator
         self._slots = collections.defaultdict[str, list[Slot]](list)  # By manifest ID.
         self._holders = collections.defaultdict[str, list[tuple[Member, Slot]]](list)  # By scheduler ID.
-        self._counts = collections.Counter[tuple[str, BlockId]]()  # Of online holders, by partition ID and block.
+        self._counts = collections.Counter[tuple[str, BlockId]]()  # By partition ID and block; online or replaced.
         sizes = collections.Counter[str]()
         for slot in slots:
             self._slots[slot.block.manifest_id].append(slot)
             for member in slot.holders:
-                if member.record.is_online and (partition := partitions.get(member.record.partition_id)):
+                partition = partitions.get(member.record.partition_id)
+                if partition and (member.record.is_online or member.is_replaced):
                     self._holders[partition.scheduler_id].append((member, slot))
                     self._counts[member.record.partition_id, slot.block] += 1
                     sizes[member.record.partition_id] += 1

@@ -66,7 +66,9 @@ class Member:
 
     member_id: str
     record: MemberRecord
-    is_settled: bool = True  # Has held its block for long enough to be moved because of demand.
+    is_present: bool = True  # In this round. Its row shows an absence only after OFFLINE_AFTER_S.
+    is_settled: bool = True  # Is present, and has held its block for long enough to be moved because of demand.
+    is_replaced: bool = False  # It is offline but not lost, and a standby at its scheduler serves its block.
 
     @property
     def is_serving(self) -> bool:
@@ -125,8 +127,8 @@ class Slot:
         return coverage, -self.compute_pressure() if coverage >= MIN_HOLDER_COUNT else 0.0, self.order
 
     def add_holder(self, member: Member) -> None:
-        """The member keeps its extra blocks or, without any, its former one. Later steps drop those not needed."""
-        kept_blocks = member.record.screen_blocks or member.record.assigned_blocks
-        member.set_blocks(self.block, tuple(block for block in kept_blocks if block != self.block))
+        """The member keeps its former block after its extra ones. Later steps drop those that are not needed."""
+        kept_blocks = (*member.record.screen_blocks, member.record.block)
+        member.set_blocks(self.block, tuple(block for block in kept_blocks if block and block != self.block))
         member.is_settled = False
         self.holders.append(member)

@@ -4,6 +4,7 @@
 - A model is *spread* if a few of its chains would saturate a scheduler. Its partitions may have one chain each, so that
   a surge finds it on many gateways. Those that are incomplete stay as a reserve, from which the others get missing
   holders: dissolving them would change the scheduler of five members for every one that is lost.
+- Such a partition also stays as it is while standbys serve the blocks of its absent holders.
 - A block's serving holders are spread evenly over the partitions. A change of partition needs no download.
 - Which member changes its partition is random, so that no member can choose its neighbours.
 - A member without a block also has a partition, because its evidence is fetched through its scheduler.
@@ -82,7 +83,7 @@ class Partitioner:
 
     def assign_partitions(self, holders: Iterable[Member]) -> None:
         """`holders` are the members that count as such. The others keep their partition while it exists."""
-        online_holders = {member for member in holders if member.record.is_online}
+        online_holders = {member for member in holders if member.record.is_online or member.is_replaced}
         blocks = {model.manifest_id: [list[Member]() for _ in model.blocks] for model in self._models}
         for member in self._members:
             if block := member.record.block:

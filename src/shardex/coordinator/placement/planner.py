@@ -19,11 +19,11 @@ from shardex.coordinator.placement.holders import (
     follow_demand,
     repair_coverage,
 )
-from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad, Slot
 from shardex.coordinator.placement.partitions import Partitioner, is_spread
 from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
 from shardex.coordinator.placement.screeners import assign_screeners
-from shardex.coordinator.placement.standbys import assign_standbys
+from shardex.coordinator.placement.standbys import assign_standbys, mark_replaced_holders
 from shardex.registry.records import BlockId, MemberRecord, PartitionRecord
 
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
@@ -38,6 +38,11 @@ MAX_LOADING_COUNT_FOR_STANDBYS = 100  # The greater of the two applies.
 # Demand is averaged over these times plus the download time of a block, since a move cannot serve a shorter change.
 RISING_DEMAND_TIME_CONSTANT_S = 1.0
 FALLING_DEMAND_TIME_CONSTANT_S = 20.0
+# A model surges if its average demand has grown by this factor since the latest round, and by this share of all demand.
+SURGE_FACTOR = 2.0
+MIN_SURGE_SHARE = 0.05
+# A block stays loaded for this long after its last holder has left a scheduler, so that its streams can fail over.
+DRAIN_DURATION_S = 60.0
 
 
 class PlacementInput(NamedTuple):
@@ -78,8 +83,10 @@ class Planner:
         self._generator = generator
         self._presence = PresenceTracker()
         self._demand: dict[str, float] = {}
+        self._block_costs: Mapping[str, tuple[BlockCost, ...]] = {}  # As of the latest round.
         self._replaced_counts: dict[BlockId | None, int] = {}
         self._schedulers: dict[str, tuple[str, float]] = {}  # By partition ID, with the time of its latest move.
+        self._held_at_s: dict[tuple[str, BlockId], float] = {}  # By scheduler ID and block, for DRAIN_DURATION_S.
         self._published_at_s = -math.inf
         self._planned_at_s = self._repaired_at_s = self._started_at_s = now_s
 
@@ -107,6 +114,14 @@ class Planner:
             [key for key in state.partitions if key not in partitions and key not in used_ids],
         )
 
+    def has_surge(self, demand: Mapping[str, float], now_s: float) -> bool:
+        """Return whether the next round should start now. `demand` is in tokens per second, by manifest ID."""
+        min_growth = MIN_SURGE_SHARE * sum(demand.values())
+        return any(
+            self._average_demand(manifest_id, demand, now_s) > SURGE_FACTOR * average + min_growth
+            for manifest_id, average in self._demand.items()
+        )
+
     def _select_replaced_ids(self, state: PlacementInput) -> set[str]:
         """Return the failing members that do not count as holders: as many as their block had at its first failure.
 
@@ -124,26 +139,25 @@ class Planner:
         return {member_id for key, ids in member_ids.items() for member_id in ids[: self._replaced_counts[key]]}
 
     def _update_demand(self, state: PlacementInput, now_s: float) -> list[ModelLoad]:
-        self._demand = {
-            manifest_id: self._average_demand(manifest_id, state, now_s) for manifest_id in state.block_costs
-        }
+        self._block_costs = state.block_costs
+        self._demand = {each: self._average_demand(each, state.demand, now_s) for each in state.block_costs}
         self._planned_at_s = now_s
         return [
             ModelLoad(manifest_id, costs, self._demand[manifest_id]) for manifest_id, costs in state.block_costs.items()
         ]
 
-    def _average_demand(self, manifest_id: str, state: PlacementInput, now_s: float) -> float:
-        latest = state.demand.get(manifest_id, 0.0)
+    def _average_demand(self, manifest_id: str, demand: Mapping[str, float], now_s: float) -> float:
+        latest = demand.get(manifest_id, 0.0)
         average = self._demand.get(manifest_id, latest)
         time_constant_s = RISING_DEMAND_TIME_CONSTANT_S if latest > average else FALLING_DEMAND_TIME_CONSTANT_S
-        download_s = max(cost.disk_bytes for cost in state.block_costs[manifest_id]) / MIN_DOWNLOAD_BYTES_PER_S
+        download_s = max(cost.disk_bytes for cost in self._block_costs[manifest_id]) / MIN_DOWNLOAD_BYTES_PER_S
         time_constant_s += min(download_s, now_s - self._started_at_s)  # A new leader's first sample must not last.
         return latest + (average - latest) * math.exp((self._planned_at_s - now_s) / time_constant_s)
 
     def _create_member(self, member_id: str, record: MemberRecord, now_s: float) -> Member:
         if record.is_online != self._presence.is_online(member_id, now_s):
             record = replace(record, is_online=not record.is_online)
-        return Member(member_id, record)
+        return Member(member_id, record, self._presence.is_present(member_id, now_s))
 
     def _prepare_member(self, member: Member, state: PlacementInput, now_s: float) -> bool:
         """Return whether the member counts as a holder. A lost member keeps its block for its return."""
@@ -157,7 +171,7 @@ class Planner:
         if block is None:
             return True
         size_bytes = state.block_costs[block.manifest_id][block.block_index].disk_bytes
-        member.is_settled = self._presence.is_settled(member.member_id, size_bytes, now_s)
+        member.is_settled = member.is_present and self._presence.is_settled(member.member_id, size_bytes, now_s)
         if member.record.is_admitted:
             return member.member_id not in state.failing_ids
         return not self._presence.is_stalled(member.member_id, size_bytes, now_s)
@@ -169,6 +183,7 @@ class Planner:
         slots = create_slots(models, holders, state.partitions)
         spread_models = {each.manifest_id: each for each in models if is_spread(each, state.gateway_count)}
         reserve_headroom([slot for slot in slots if slot.block.manifest_id in spread_models])
+        mark_replaced_holders([slot for slot in slots if slot.block.manifest_id in spread_models], state.partitions)
         assign_free_members(slots, holders)
         partitions = dict(state.partitions)
         is_due = now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S
@@ -188,18 +203,28 @@ class Planner:
         partitioner.assign_partitions(holders)
         partitions = partitioner.partitions
         self._observe_schedulers(partitions, now_s)
+        local_slots = divide_slots(slots, partitions)
+        self._observe_holders(local_slots, now_s)
 
-        def may_return(member: Member, cost: BlockCost) -> bool:
-            return now_s - self._schedulers[member.record.partition_id][1] < cost.disk_bytes / MIN_DOWNLOAD_BYTES_PER_S
+        def is_reserved(member: Member, block: BlockId) -> bool:
+            scheduler_id, moved_at_s = self._schedulers[member.record.partition_id]
+            download_s = state.block_costs[block.manifest_id][block.block_index].disk_bytes / MIN_DOWNLOAD_BYTES_PER_S
+            return now_s - moved_at_s < download_s or (scheduler_id, block) in self._held_at_s
 
         if is_due and state.uses_screens:
-            assign_screeners(slots, divide_slots(slots, partitions), self._generator)
+            assign_screeners(slots, local_slots, self._generator)
         elif is_due and count_loading_members(holders) <= max(
             MAX_LOADING_SHARE_FOR_STANDBYS * len(holders), MAX_LOADING_COUNT_FOR_STANDBYS
         ):
-            assign_standbys(slots, divide_slots(slots, partitions), self._generator, may_return)
+            assign_standbys(slots, local_slots, self._generator, is_reserved)
         self.uncovered_slot_count = sum(slot.coverage == 0 for slot in slots)
         return partitions
+
+    def _observe_holders(self, slots_by_scheduler: list[list[Slot]], now_s: float) -> None:
+        self._held_at_s = {key: at_s for key, at_s in self._held_at_s.items() if at_s > now_s - DRAIN_DURATION_S}
+        for slots in slots_by_scheduler:
+            scheduler_id, _ = self._schedulers[slots[0].holders[0].record.partition_id]
+            self._held_at_s.update(((scheduler_id, slot.block), now_s) for slot in slots)
 
     def _observe_schedulers(self, partitions: Mapping[str, PartitionRecord], now_s: float) -> None:
         previous, self._schedulers = self._schedulers, {}

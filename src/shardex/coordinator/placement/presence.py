@@ -4,8 +4,11 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
+from msgspec import Struct
+
 from shardex.node.messages import MemberFaults
 from shardex.registry.records import BlockId, MemberRecord
+from shardex.transport.messages import Request
 
 OFFLINE_AFTER_S = 12.0  # Longer than a member takes to fail over from a paused coordinator.
 LOST_AFTER_S = 60.0
@@ -13,6 +16,15 @@ SETTLED_AFTER_S = 60.0
 # A member that is not admitted within this time plus its download time stops counting as a holder.
 STALLED_AFTER_S = 300.0
 MIN_DOWNLOAD_BYTES_PER_S = 1 << 20
+
+
+class PresentMembers(Struct, array_like=True):
+    member_ids: list[str]  # Those that are connected and have recently requested a lease.
+    faults: dict[str, MemberFaults]  # A member may report to one coordinator, and ask another for leases.
+
+
+class GetPresentMembers(Request[PresentMembers]):
+    """Coordinator to coordinator."""
 
 
 def assess_members(
@@ -63,6 +75,9 @@ class PresenceTracker:
                 if not self.is_online(member_id, now_s):  # Its time to load the block starts again.
                     self._assigned_at_s[member_id] = (records[member_id].block, now_s)
                 self._seen_at_s[member_id] = now_s
+
+    def is_present(self, member_id: str, now_s: float) -> bool:
+        return self._seen_at_s[member_id] == now_s
 
     def is_online(self, member_id: str, now_s: float) -> bool:
         return now_s - self._seen_at_s[member_id] < OFFLINE_AFTER_S

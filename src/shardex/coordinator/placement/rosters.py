@@ -14,7 +14,9 @@ import functools
 import itertools
 import logging
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
+
+from msgspec.structs import replace
 
 from shardex.chain.layout import ChainLayout, JobSize
 from shardex.clock import get_monotonic_s
@@ -22,7 +24,7 @@ from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import compute_job_memory_limit_bytes
-from shardex.registry.records import BlockId, Capacity, CoverageRecord
+from shardex.registry.records import BlockId, Capacity, CoverageRecord, MemberRecord
 from shardex.registry.registry import ROSTER_PREFIX, Registry, create_roster_table
 from shardex.store.interface import Selector
 from shardex.store.table import Table, Transaction, refresh_tables
@@ -42,6 +44,12 @@ _COVERAGE = ""  # Stands for `coverage` among the gateway IDs.
 _Rows = collections.defaultdict[str, dict[str, Any]]  # By gateway ID or _COVERAGE, and by key.
 
 
+class _Summary(NamedTuple):
+    records: dict[str, MemberRecord]  # Of a partition's members, by ID.
+    coverage: CoverageRecord
+    standby_blocks: set[BlockId]  # Those for which standbys would complete a chain.
+
+
 class RosterPublisher:
     """`get_fence` returns the conditions of the leader's writes, or None unless this coordinator is the leader."""
 
@@ -51,12 +59,15 @@ class RosterPublisher:
         self._stored_rows: _Rows = collections.defaultdict(dict)
         self._sequence_revision = 0
         self._loaded_for: tuple[Mapping[str, int], bytes] | None = None  # The fence and store ID of `_stored_rows`.
+        self._summaries: dict[str, _Summary] = {}  # By partition ID. Each is reused until a member's row changes.
         self._cpu_s = 0.0
         self._is_changed = asyncio.Event()
         self._get_max_token_count = functools.lru_cache(MAX_CACHED_LENGTH_COUNT)(self._compute_max_token_count)
         tables = registry.members, registry.partitions, registry.convictions, registry.suspensions, registry.manifests
         for table in tables:
             table.add_listener(lambda *_: self._is_changed.set())
+        for table in (registry.convictions, registry.suspensions):
+            table.add_listener(lambda *_: self._summaries.clear())
 
     async def run(self) -> NoReturn:
         while True:
@@ -107,27 +118,47 @@ class RosterPublisher:
         return registry.coverage if gateway_id == _COVERAGE else create_roster_table(registry.store, gateway_id)
 
     def _derive_rows(self) -> _Rows:
-        registry = self._registry
+        registry, partitions = self._registry, self._registry.partitions.rows
         rows: _Rows = collections.defaultdict(dict)
-        for partition_id, partition in registry.partitions.rows.items():
+        previous_summaries, self._summaries = self._summaries, {}
+        for partition_id, partition in partitions.items():
             records = {each: registry.members.rows[each] for each in registry.ownership.get_member_ids(partition_id)}
             rows[partition.scheduler_id].update(records)
-            if manifest := registry.get_manifest(partition.manifest_id):
-                rows[_COVERAGE][partition_id] = self._summarize_partition(partition_id, manifest)
+            if (summary := previous_summaries.get(partition_id)) and summary.records == records:
+                self._summaries[partition_id] = summary
+            elif manifest := registry.get_manifest(partition.manifest_id):
+                self._summaries[partition_id] = self._summarize_partition(records, manifest)
+        for partition_id, (_, coverage, blocks) in self._summaries.items():
+            uses_standbys = blocks and blocks <= self._collect_usable_blocks(
+                rows[partitions[partition_id].scheduler_id]
+            )
+            rows[_COVERAGE][partition_id] = replace(coverage, uses_standbys=True) if uses_standbys else coverage
         return rows
 
-    def _summarize_partition(self, partition_id: str, manifest: VerifiedManifest) -> CoverageRecord:
+    def _summarize_partition(self, records: dict[str, MemberRecord], manifest: VerifiedManifest) -> _Summary:
         registry = self._registry
         holder_counts, token_counts = [0] * len(manifest.content.blocks), [0] * len(manifest.content.blocks)
-        for member_id in registry.ownership.get_member_ids(partition_id):
-            record = registry.members.rows[member_id]
+        for member_id, record in records.items():
             is_usable = record.is_online and member_id not in registry.convictions.rows
             if is_usable and record.block and record.block.manifest_id == manifest.manifest_id:
                 index = record.block.block_index
                 holder_counts[index] += record.is_admitted and member_id not in registry.suspensions.rows
                 token_count = self._get_max_token_count(record.capacity, record.assigned_blocks)
                 token_counts[index] = max(token_counts[index], token_count)
-        return CoverageRecord(tuple(holder_counts), tuple(token_counts))
+        unheld_blocks = {BlockId(manifest.manifest_id, index) for index, count in enumerate(holder_counts) if not count}
+        # A block whose holder was moved away stays loaded for its running streams, but should get no new ones.
+        is_assigned = unheld_blocks <= {record.block for record in records.values()}
+        coverage = CoverageRecord(tuple(holder_counts), tuple(token_counts))
+        return _Summary(records, coverage, unheld_blocks if is_assigned else set())
+
+    def _collect_usable_blocks(self, roster: Mapping[str, MemberRecord]) -> set[BlockId]:
+        convicted_ids, suspended_ids = self._registry.convictions.rows, self._registry.suspensions.rows
+        return {
+            block
+            for member_id, record in roster.items()
+            if record.is_online and member_id not in convicted_ids and member_id not in suspended_ids
+            for block in record.admitted_blocks
+        }
 
     def _compute_max_token_count(self, capacity: Capacity, blocks: tuple[BlockId, ...]) -> int:
         """Return the most tokens of a request that the member can hold on `blocks[0]`, whose manifest is known."""

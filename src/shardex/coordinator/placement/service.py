@@ -6,35 +6,30 @@ import logging
 import random
 from typing import NoReturn
 
-from msgspec import Struct
-
 from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
-from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import BATCH_ROW_COUNT, commit_member_rows
-from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementChanges, PlacementInput, Planner, merge_admissions
-from shardex.coordinator.placement.presence import assess_members
+from shardex.coordinator.placement.presence import GetPresentMembers, PresentMembers, assess_members
 from shardex.coordinator.placement.rosters import RosterPublisher
 from shardex.coordinator.placement.takeover import Leadership, TakeoverService, map_gateway_sites
 from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.messages import MemberFaults
 from shardex.node.runtime import Node
 from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_table
 from shardex.store.revision_clock import RevisionClock
-from shardex.store.table import Table, refresh_tables
+from shardex.store.table import Table, mirror_tables, refresh_tables
 from shardex.tasks import run_periodically, run_together, wait_for_event
 from shardex.transport.connection import Connection
-from shardex.transport.messages import Request
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
 MIN_ROUND_INTERVAL_S = 0.25
 MAX_ROUND_INTERVAL_S = 2.0
+SURGE_POLL_INTERVAL_S = 0.1
 IDLE_ROUND_INTERVAL_S = 1.05  # While the registry is unchanged. Just over the planner's ARRIVAL_PAUSE_S.
 # Planning blocks the event loop that grants leases, so it is given at most this share of the time.
 MAX_PLANNING_SHARE = 0.05
@@ -53,26 +48,15 @@ _LEADER_KEY = "leader"
 _HEARTBEAT_KEY = "heartbeat"
 
 
-class PresentMembers(Struct, array_like=True):
-    member_ids: list[str]  # Those that are connected and have recently requested a lease.
-    faults: dict[str, MemberFaults]  # A member may report to one coordinator, and ask another for leases.
-
-
-class GetPresentMembers(Request[PresentMembers]):
-    """Coordinator to coordinator."""
-
-
 class PlacementService:
     """Every write is conditional on the revision of the leader's row, which fences a paused leader."""
 
-    def __init__(self, node: Node, leases: LeaseService, members: MemberService) -> None:
+    def __init__(self, node: Node) -> None:
         self.planner: Planner | None = None  # None unless this coordinator is the leader.
         self.takeover = TakeoverService(node.endpoint, node.registry)
         self._fence: dict[str, int] = {}
         self._node = node
         self._registry = node.registry
-        self._leases = leases
-        self._members = members
         self._leader = Table(node.store, "placement", str)
         self._manifest_use = open_use_table(node.store)
         self._use_clock = RevisionClock(self._manifest_use, MAX_AGE_S)
@@ -85,12 +69,12 @@ class PlacementService:
         self._is_registry_changed = asyncio.Event()
         for table in self._registry.mirrored_tables:
             table.add_listener(lambda *_: self._is_registry_changed.set())
-        node.endpoint.on_request(GetPresentMembers, self._get_present_members, Role.COORDINATOR)
 
     async def run(self) -> None:
         keeping = run_periodically(self._keep_leadership, LEADERSHIP_POLL_INTERVAL_S)
         rosters = RosterPublisher(self._registry, lambda: self._fence if self.planner else None)
-        await run_together(keeping, self._run_rounds(), self.takeover.run(), rosters.run())
+        mirroring = mirror_tables(self._registry.store, [self._registry.demand])
+        await run_together(keeping, mirroring, self._run_rounds(), self.takeover.run(), rosters.run())
 
     async def _run_rounds(self) -> NoReturn:
         while True:
@@ -101,9 +85,17 @@ class PlacementService:
                     planning_s = await self._run_round(self.planner)
             except UnavailableError as error:
                 logger.warning("placement round failed: %s", error)
-            delay_s = min(max(planning_s / MAX_PLANNING_SHARE, MIN_ROUND_INTERVAL_S), MAX_ROUND_INTERVAL_S)
-            await asyncio.sleep(delay_s)
-            await wait_for_event(self._is_registry_changed, IDLE_ROUND_INTERVAL_S - delay_s)
+            await self._wait_for_round(min(planning_s / MAX_PLANNING_SHARE, MAX_ROUND_INTERVAL_S))
+
+    async def _wait_for_round(self, delay_s: float) -> None:
+        """Wait for `delay_s`, and then for a change of the registry. A surge of demand ends the wait sooner."""
+        started_at_s = get_monotonic_s()
+        await asyncio.sleep(MIN_ROUND_INTERVAL_S)
+        while (remaining_s := started_at_s + delay_s - get_monotonic_s()) > 0:
+            if self.planner and self.planner.has_surge(self._sum_demand(), self._get_planner_time_s()):
+                return
+            await asyncio.sleep(min(remaining_s, SURGE_POLL_INTERVAL_S))
+        await wait_for_event(self._is_registry_changed, started_at_s + IDLE_ROUND_INTERVAL_S - get_monotonic_s())
 
     async def _keep_leadership(self) -> Planner | None:
         """It does not wait for a round, which may take longer than TAKEOVER_AFTER_S on a busy coordinator."""
@@ -142,8 +134,7 @@ class PlacementService:
         if planner is not self.planner:
             return 0.0
         started_at_s = get_monotonic_s()
-        self._planner_time_s += min(started_at_s - self._planned_at_s, MAX_CLOCK_STEP_S)
-        self._planned_at_s = started_at_s
+        self._planner_time_s, self._planned_at_s = self._get_planner_time_s(), started_at_s
         present_ids, unreachable_ids = assess_members(faults, registry.ownership.get_scheduler_id)
         state = self._create_input(present_ids)
         self.takeover.leadership = Leadership(self._fence, state.demand, unreachable_ids)
@@ -151,6 +142,9 @@ class PlacementService:
         planning_s = get_monotonic_s() - started_at_s
         await self._commit_changes(changes)
         return planning_s
+
+    def _get_planner_time_s(self) -> float:
+        return self._planner_time_s + min(get_monotonic_s() - self._planned_at_s, MAX_CLOCK_STEP_S)
 
     def _list_placed_manifests(self) -> list[VerifiedManifest]:
         """A manifest that no name refers to keeps its members while a gateway has requests for it."""
@@ -160,24 +154,26 @@ class PlacementService:
             retired_ids &= {record.block.manifest_id for record in registry.members.rows.values() if record.block}
         return [*manifests, *filter(None, map(registry.get_unrevoked_manifest, sorted(retired_ids)))]
 
+    def _sum_demand(self) -> dict[str, float]:
+        demand: dict[str, float] = collections.defaultdict(float)
+        for report in self._demand_clock.list_recent_rows():
+            for manifest_id, tokens_per_s in report.tokens_per_s.items():
+                demand[manifest_id] += tokens_per_s
+        return demand
+
     def _create_input(self, present_ids: set[str]) -> PlacementInput:
         registry = self._registry
         self._block_costs = {
             manifest.manifest_id: self._block_costs.get(manifest.manifest_id) or estimate_block_costs(manifest)
             for manifest in self._list_placed_manifests()
         }
-        demand: dict[str, float] = collections.defaultdict(float)
-        failing_ids: set[str] = set()
-        for report in self._demand_clock.list_recent_rows():
-            failing_ids.update(report.failing_member_ids)
-            for manifest_id, tokens_per_s in report.tokens_per_s.items():
-                demand[manifest_id] += tokens_per_s
+        failing_ids = {each for report in self._demand_clock.list_recent_rows() for each in report.failing_member_ids}
         return PlacementInput(
             registry.members.rows,
             present_ids,
             registry.convictions.rows,
             self._block_costs,
-            demand,
+            self._sum_demand(),
             registry.partitions.rows,
             self.takeover.states.list_receiver_ids(),
             len(registry.list_services(Role.GATEWAY)),
@@ -227,12 +223,3 @@ class PlacementService:
         answers = [answer for answer, _ in self._answers.values()]
         faults = dict(item for answer in answers for item in answer.faults.items())
         return {each: faults.get(each) or MemberFaults() for answer in answers for each in answer.member_ids}
-
-    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> PresentMembers:
-        oldest_s = get_monotonic_s() - 1.5 * RENEWAL_INTERVAL_S
-        member_ids = [
-            peer.peer_id
-            for peer, requested_at_s in self._leases.requested_at_s.items()
-            if requested_at_s >= oldest_s and peer in self._members.member_connections
-        ]
-        return PresentMembers(member_ids, self._members.list_faults())

@@ -5,10 +5,10 @@ from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError, ShardexError
+from shardex.gateway.frontend.errors import StreamFencedError
 from shardex.gateway.frontend.event_ids import ResponseCursor
 from shardex.gateway.frontend.formats.encoder import ResponseEncoder
 from shardex.gateway.frontend.streaming import EventStream
-from shardex.gateway.frontend.token_stream import StreamFencedError
 
 MAX_RUNNING_CHOICE_COUNT = 16
 ADMISSION_RETRY_INTERVAL_S = 0.5

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+from collections.abc import Callable
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.request import Continuation
@@ -36,3 +37,5 @@ class Choice:
     # That of the parts before this front end attached, from the one that continued them. None if that one is lost.
     earlier_record: asyncio.Future[RequestRecord | None] | None = None
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.
+    is_admitted: bool = False  # A scheduler has started a part of it.
+    move_client: Callable[[], None] | None = None  # It closes the connection of a client that knows other gateways.

@@ -1,4 +1,10 @@
-"""The generation routes. Responses and Messages are translated to chat parameters, and have their own encoders."""
+"""The generation routes. Responses and Messages are translated to chat parameters, and have their own encoders.
+
+- A request is validated and encoded once, however many schedulers `Dispatcher` tries.
+- Each choice is a generation of its own, with its own record.
+- The manifest must still be trusted when a token or a finished answer is sent.
+- A non-streamed answer whose member is convicted before it is sent is generated once more, if the account can pay.
+"""
 
 import asyncio
 import contextlib
@@ -18,6 +24,7 @@ from shardex.errors import (
 from shardex.gateway.frontend.access import read_body
 from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.connections import MIN_KEEPALIVE_IDLE_S, probe_client
 from shardex.gateway.frontend.continuation import ContinuedChoice, join_part_records
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.dispatch import Dispatcher
@@ -120,6 +127,8 @@ class _Response:
     batch: Batch | None
     started: asyncio.Future[None]
     cursor: ResponseCursor | None
+    # The paid members of its finished choices. A fully verified choice adds none, because a replay has confirmed it.
+    member_ids: set[str] = dataclasses.field(default_factory=set)
 
     def set_request_id(self, index: int, choice: Choice, request_id: str, has_started: bool) -> None:
         """The first choice names the response."""
@@ -207,6 +216,8 @@ class CompletionRoutes:
             if link.is_local and not prepared:  # An early refusal saves encoding the prompt.
                 self._scheduler.require_capacity(manifest.manifest_id, caller.account_id)
             prepared = prepared or await prepare_input()
+            if get_monotonic_s() > received_at_s + MIN_KEEPALIVE_IDLE_S:  # The client may have left in a partition.
+                await probe_client(request)
             try:
                 return await self._send_response(request, prepared, link)
             except ConvictedOutputError:
@@ -285,6 +296,8 @@ class CompletionRoutes:
         with contextlib.closing(response.delivery):
             body = await generation
             require_trust()  # No abort reaches a choice once its record is sent to the store.
+            if any(map(self._trust.is_convicted, response.member_ids)):
+                raise ConvictedOutputError("a member was convicted while its output waited to be sent")
             response.delivery.confirm_choices()
         return web.Response(body=body, content_type="application/json")
 
@@ -355,10 +368,11 @@ class CompletionRoutes:
             sink.stop_pausing()  # As for any continuation.
         prompts = [] if index else prepared.prompts[1:]
         sizes = [(len(ids), max_tokens if choice.is_fully_verified else 1) for ids, max_tokens in prompts]
-        was_attaching = choice.is_attaching
+        was_attaching, transport = choice.is_attaching, response.request.transport
+        if prepared.held and prepared.held.may_redirect and transport and not batch:  # Another choice may lack a hold.
+            choice.move_client = transport.abort
 
         def separate_halves(started_link: SchedulerLink) -> None:
-            transport = response.request.transport
             if prepared.held and transport and self._holds.should_move_client(prepared.held, started_link):
                 transport.abort()
 
@@ -391,12 +405,17 @@ class CompletionRoutes:
             if stream and not token_stream:  # First, because `finish_output` reports the choice's charge.
                 self._trust.require(prepared.manifest)
             last_bytes = await sink.output.finish_output(record)
-        except BaseException:
+        except BaseException as error:
             sink.is_sent.set_result(False)
+            is_unattached = choice.is_attaching and isinstance(error, UnavailableError)
+            if is_unattached and stream and stream.has_begun and (transport := response.request.transport):
+                transport.abort()  # It is too late for a 503, and an error event would end the client's tries.
             raise
         duration_s = get_monotonic_s() - prepared.received_at_s
         self._metrics.record_completion(len(choice.prompt_token_ids), len(sink.output.token_ids), duration_s)
         response.delivery.add_choice(sink.is_sent)
+        if record and not (stream or choice.is_fully_verified):
+            response.member_ids.update(job.signed_receipt.receipt.member_id for job in record.jobs if job.credit)
         if stream:
             response.delivery.confirm_choices()
         return last_bytes

@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
 from shardex.gateway.frontend.certificate import ApiCertificate
 from shardex.node.config import NodeConfig
 from shardex.transport.listener import Listener
@@ -29,6 +30,10 @@ MAX_KEYLESS_REQUESTS_PER_S = 100
 MAX_UNSENT_SOCKET_SIZE_BYTES = 32768  # The kernel would otherwise hold megabytes of tokens, which count as sent.
 _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # Linux's value, which conda-forge's Python lacks.
 _TCPI_LAST_ACK_RECV_OFFSET = 56  # In Linux's `struct tcp_info`.
+MIN_KEEPALIVE_IDLE_S = 1  # The least that the kernel accepts. A resuming client leaves only after a longer silence.
+CONFIRMATION_TIMEOUT_S = 2.0
+_CONFIRMATION_INTERVAL_S = 0.01
+_KERNEL_TICK_S = 0.02  # Twice the longest resolution of `tcp_info`'s times.
 _IPV6_PREFIX_LENGTH = 64  # One subscriber usually owns the whole prefix.
 
 
@@ -165,6 +170,36 @@ def read_acknowledgement_age_s(request: web.Request) -> float:
     connection = request.get_extra_info("socket")
     tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_LAST_ACK_RECV_OFFSET + 4)
     return int.from_bytes(tcp_info[_TCPI_LAST_ACK_RECV_OFFSET:], sys.byteorder) / 1000
+
+
+async def wait_for_acknowledgement(request: web.Request, sent_at_s: float) -> None:
+    """Raise UnavailableError unless the client's machine sends a TCP acknowledgement after `sent_at_s`."""
+    deadline_s = get_monotonic_s() + CONFIRMATION_TIMEOUT_S
+    while (
+        get_descriptor(request) < 0
+        or read_acknowledgement_age_s(request) > get_monotonic_s() - sent_at_s + _KERNEL_TICK_S
+    ):
+        if get_monotonic_s() >= deadline_s:
+            raise UnavailableError(f"the client has acknowledged nothing for {CONFIRMATION_TIMEOUT_S:g} s")
+        await asyncio.sleep(_CONFIRMATION_INTERVAL_S)
+
+
+async def probe_client(request: web.Request) -> None:
+    """Raise UnavailableError unless the client is connected. After a partition, its reset arrives only as an answer.
+
+    A TCP keep-alive probe needs no status line before it. The kernel sends one when the idle time is lowered.
+    """
+    if read_acknowledgement_age_s(request) <= MIN_KEEPALIVE_IDLE_S:
+        return
+    connection, sent_at_s = request.get_extra_info("socket"), get_monotonic_s()
+    idle_s = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, MIN_KEEPALIVE_IDLE_S)
+    try:
+        await wait_for_acknowledgement(request, sent_at_s)
+    finally:
+        if get_descriptor(request) >= 0:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle_s)
 
 
 def _get_address_prefix(host: str) -> str:

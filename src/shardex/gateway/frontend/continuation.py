@@ -2,9 +2,13 @@
 
 - The continuation is a request of its own, in the next scheduler's log. It starts after the last token that was sent,
   and pays only for later positions. So it need not wait for the close of the earlier part, which pays for the rest.
+- A client that may resume is told each scheduler before it is tried. Its next front end could otherwise miss this
+  continuation and open another, and both would be paid.
 - The tokens that were withheld as part of a tool call are discarded, and computed again.
 - It reserves the rest of the earlier part's reservation. If the account lacks that even once the earlier parts are
   recorded, the output ends with `length`, as at any step that the account cannot pay for.
+- A stream that was admitted must not fail for load. So after OVERDUE_AFTER_S, a full scheduler takes it too. A choice
+  that has only been refused never gets that exemption.
 - The response keeps its first request ID, which finds every part. It ends once the records of all parts are durable.
 - While this gateway has no lease, the stream pauses, for up to OUTAGE_TIMEOUT_S. A stream that has sent every token
   waits as long for its records, and then ends without its jobs instead of failing.
@@ -20,15 +24,18 @@ from msgspec.structs import replace
 from shardex.clock import get_monotonic_s
 from shardex.errors import InsufficientCreditError, OutageError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
+from shardex.gateway.frontend.errors import StreamFencedError
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
-from shardex.gateway.frontend.token_stream import StreamFencedError, StreamInterruptedError
+from shardex.gateway.frontend.token_stream import StreamInterruptedError
 from shardex.gateway.request import Continuation
+from shardex.gateway.streams.checkpoint import merge_part_records
 from shardex.gateway.streams.messages import HoldKey, KeepEarlierRecord
 from shardex.ledger.records import RequestRecord
 from shardex.tasks import start_task
 
 CONTINUATION_TIMEOUT_S = 30.0  # Since the last token. A takeover takes seconds, and then all its streams recompute.
+OVERDUE_AFTER_S = 10.0  # Until then it waits for capacity, because it would make other streams late.
 OUTAGE_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.5
 # The delay doubles while the model is full, because the retries of a lost chain's streams can saturate its gateways.
@@ -124,6 +131,9 @@ class ContinuedChoice:
             else:
                 if get_monotonic_s() >= deadline_s:
                     break
+                waited_s = get_monotonic_s() - (deadline_s - CONTINUATION_TIMEOUT_S)
+                if self._choice.continuation and self._choice.is_admitted and waited_s >= OVERDUE_AFTER_S:
+                    self._choice.continuation = replace(self._choice.continuation, is_overdue=True)
                 is_recorded = all(each.done() for each in self._choice.part_records)
                 try:
                     return await self._dispatch(self._try_scheduler)
@@ -140,16 +150,17 @@ class ContinuedChoice:
     async def _try_scheduler(self, link: SchedulerLink) -> Result:
         """A failure is a refusal only if it has changed nothing."""
         choice, sink = self._choice, self._sink
-        if choice.hold and link.is_reachable():  # A client that has resumed elsewhere would pay for both streams.
-            await sink.confirm_client()
+        if link.is_reachable():
+            await sink.announce_scheduler(link.gateway_id)
         paid_count = choice.continuation.paid_count if choice.continuation else 0
         token_ids, sent_count = list(sink.output.token_ids), sink.sent_count
         sending = start_task(_send_earlier_record(link, choice.hold, paid_count, _list_part_records(choice)))
         try:
             return await link.generate(choice, sink, [], functools.partial(self._set_request_id, link))
+        except StreamFencedError as error:  # It runs, for another front end.
+            return error
         except ShardexError as error:
-            if not isinstance(error, StreamFencedError):
-                sending.cancel()
+            sending.cancel()
             if (sink.output.token_ids, sink.sent_count) == (token_ids, sent_count) and not sink.is_stopped:
                 raise
             return error
@@ -189,7 +200,4 @@ def _list_part_records(choice: Choice) -> list[FutureRecord]:
 def _merge_records(futures: list[FutureRecord], last_records: list[RequestRecord]) -> RequestRecord | None:
     earlier_records = [each.result() if each.done() else None for each in futures]
     records = [*filter(None, earlier_records), *last_records]
-    if None in earlier_records or not records:
-        return None
-    jobs = [job for record in records for job in record.jobs]
-    return replace(records[0], jobs=jobs, fee=sum(record.prior_fee + record.fee for record in records), prior_fee=0)
+    return merge_part_records(records) if records and None not in earlier_records else None

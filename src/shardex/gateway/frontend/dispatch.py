@@ -6,6 +6,7 @@
 - A refusal precedes all output and costs nothing, so the next scheduler is tried: up to MAX_TRY_COUNT, and
   within a budget, or an overload would multiply itself.
 - A scheduler that may have failed with its site is tried last, because a silent one takes a second to refuse.
+  So is one whose event loop lags while most others are fast.
 - While a scheduler is unreachable or its partitions are moving, the request waits. No try begins once it has waited,
   here or at schedulers, for TAKEOVER_TIMEOUT_S.
 """
@@ -150,8 +151,9 @@ class Dispatcher:
                 if isinstance(result.error, NoRouteError) and len(candidates) > 1 and get_monotonic_s() < stall_end_s:
                     result = result._replace(is_temporary=True)
                 refusals[key] = result
-                # A lost scheduler may have worked on the request for minutes.
-                waiting_since_s = get_monotonic_s() if result.is_temporary else tried_at_s
+                # A scheduler that is lost, or has lost a block's last holder, may have worked on it for minutes.
+                may_have_worked = result.is_temporary or isinstance(result.error, NoRouteError)
+                waiting_since_s = get_monotonic_s() if may_have_worked else tried_at_s
                 deadline_s = min(deadline_s, waiting_since_s + TAKEOVER_TIMEOUT_S)
                 if is_reachable and has_tried:
                     self._retry_budget.spend_retry()
@@ -217,7 +219,8 @@ class Dispatcher:
         """A link is tested when its turn comes, which may be seconds after `candidates` were ranked."""
         postponed = []
         for index, key in enumerate(candidates):
-            if self._links.get_link(key[0]).is_doubtful and (index or not keeps_first):
+            link = self._links.get_link(key[0])
+            if (link.is_doubtful or link.is_slow) and (index or not keeps_first):
                 postponed.append(key)
             else:
                 yield key

@@ -46,6 +46,10 @@ class HoldNotFoundError(errors.NotFoundError):
     """The stream that `Last-Event-ID` names cannot be resumed."""
 
 
+class StreamFencedError(errors.UnavailableError):
+    """Another front end has attached to the stream, or its hold has just ended."""
+
+
 class MisdirectedError(errors.ShardexError):
     """One failure could end both halves of the stream, and the client has offered to use another gateway."""
 

@@ -4,6 +4,7 @@ An ID is `NAME:VALUE`, and a client sends the latest one of each name, with comm
 
 - `r:REQUEST_ID.CREATED` has the fields that every event of the response repeats.
 - `INDEX:POSITION.SCHEDULER` says how much of a choice the events so far hold, and how its scheduler's ID starts.
+  `.NEXT` follows while the choice is interrupted, and names the scheduler that is asked to continue it.
 - `INDEX:end.OUTPUT.REASONING.CACHED` has the token counts of a choice that has ended before the others.
 
 A position counts the tokens that were disclosed, and one more for the end of a withheld call. The tokens after those
@@ -21,7 +22,7 @@ REDIRECT_HEADER = "Shardex-Redirect"  # The client would take a 421 to another g
 NO_EVENT_ID = "start"  # For a client that has received no ID.
 SCHEDULER_PREFIX_LENGTH = 8
 _RESPONSE_PATTERN = re.compile(r"r:([\w-]{1,128})\.(\d{1,12})", re.ASCII)
-_POSITION_PATTERN = re.compile(r"(\d{1,3}):(\d{1,10})\.(\w{1,64})", re.ASCII)
+_POSITION_PATTERN = re.compile(r"(\d{1,3}):(\d{1,10})\.(\w{1,64})(?:\.(\w{1,64}))?", re.ASCII)
 _END_PATTERN = re.compile(r"(\d{1,3}):end\.(\d{1,10})\.(\d{1,10})\.(\d{1,10})", re.ASCII)
 
 
@@ -36,13 +37,16 @@ class ResponseCursor:
 
     def __init__(self, last_event_id: str = NO_EVENT_ID) -> None:
         self.request_id, self.created_at_s = "", 0
-        self.positions: dict[int, int] = {}  # By choice index, as are the next two.
+        self.positions: dict[int, int] = {}  # By choice index, as are the next three.
         self.scheduler_prefixes: dict[int, str] = {}
+        self.next_prefixes: dict[int, str] = {}
         self.ended_choices: dict[int, ChoiceUsage] = {}
         self.unsent_id = b""  # It precedes the next events.
         for event_id in map(str.strip, last_event_id.split(",")):
             if match := _POSITION_PATTERN.fullmatch(event_id):
                 self.positions[int(match[1])], self.scheduler_prefixes[int(match[1])] = int(match[2]), match[3]
+                if match[4]:
+                    self.next_prefixes[int(match[1])] = match[4]
             elif match := _END_PATTERN.fullmatch(event_id):
                 self.ended_choices[int(match[1])] = ChoiceUsage(*map(int, match.groups()[1:]))
             elif match := _RESPONSE_PATTERN.fullmatch(event_id):
@@ -54,9 +58,8 @@ class ResponseCursor:
     def has_events(self) -> bool:
         return bool(self.positions or self.ended_choices)
 
-    def is_past_part(self, index: int, scheduler_id: str, paid_count: int) -> bool:
-        """Return whether another scheduler has sent tokens of the choice beyond the `paid_count` before this part."""
-        return paid_count < self.positions.get(index, 0) and not scheduler_id.startswith(self.scheduler_prefixes[index])
+    def has_tokens_beyond(self, index: int, token_count: int) -> bool:
+        return token_count < self.positions.get(index, 0)
 
     def require_choice_count(self, choice_count: int) -> None:
         if max([*self.positions, *self.ended_choices], default=0) >= choice_count or (
@@ -76,23 +79,31 @@ class ResponseCursor:
 
 
 class ChoiceCursor:
-    __slots__ = ("_format", "_index", "_received_position", "_response", "is_skipping")
+    __slots__ = ("_format", "_index", "_latest_format", "_position", "_response", "is_skipping")
 
     def __init__(self, response: ResponseCursor, index: int) -> None:
         self.is_skipping = index in response.positions  # The client may have the next events.
         self._response = response
         self._index = index
-        self._received_position = response.positions.get(index, -1)
-        self._format = b""
+        self._position = response.positions.get(index, -1)  # Of the client's latest ID.
+        self.set_scheduler(response.scheduler_prefixes.get(index, ""))
+        self._latest_format = self._format
 
     def set_scheduler(self, scheduler_id: str) -> None:
         self._format = b"%%bid: %d:%%d.%b\n\n" % (self._index, scheduler_id[:SCHEDULER_PREFIX_LENGTH].encode())
 
     def add_id(self, events: bytes, position: int) -> bytes:
         """Return `events` and their ID, or nothing if the client has them."""
-        if position <= self._received_position:
+        if self.is_skipping and position <= self._position:
             return b""
-        self.is_skipping = False
+        self.is_skipping, self._position, self._latest_format = False, position, self._format
         if self._response.unsent_id:
             events = self._response.take_unsent_id() + events
         return self._format % (events, position)
+
+    def create_announcement(self, scheduler_id: str) -> bytes:
+        """Return the latest ID with `scheduler_id` as its NEXT. A choice without a token needs none: it can restart."""
+        if self._position <= 0:
+            return b""
+        latest_id = (self._latest_format % (b"", self._position)).rstrip()
+        return b"%b.%b\n\n" % (latest_id, scheduler_id[:SCHEDULER_PREFIX_LENGTH].encode())

@@ -4,7 +4,8 @@
 - Its digest covers the route, the body, the manifest and the prompts. So a replay is decoded as the first response was.
 - The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
 - A scheduler that was cut off may still hold an earlier part. Its further tokens would be unpaid, so it is ignored.
-- A part that has ended at the named scheduler is used only if no other has its continuation. It is then continued anew.
+- A part that was interrupted is used only if no scheduler has its continuation, since both would be paid. So the one
+  that the client was told of must have answered.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
   scheduler's site: with 421 before the first try, or by a closed connection after a later try or a continuation.
@@ -17,6 +18,7 @@ import contextlib
 import dataclasses
 import re
 from collections.abc import Collection
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -81,6 +83,25 @@ def parse_held_request(request: web.Request, account_id: str, body: bytes) -> He
     )
 
 
+class _Part(NamedTuple):
+    """A hold of one choice."""
+
+    choice_index: int
+    paid_count: int
+    link: SchedulerLink
+
+
+def _add_part(held: HeldRequest, part: _Part, has_ended: bool, interrupted_parts: list[_Part]) -> None:
+    cursor, index = held.cursor, part.choice_index
+    is_earlier = cursor.has_tokens_beyond(index, part.paid_count)
+    if is_earlier and (has_ended or not part.link.gateway_id.startswith(cursor.scheduler_prefixes[index])):
+        return
+    if has_ended or (is_earlier and index in cursor.next_prefixes):
+        interrupted_parts.append(part)
+    else:
+        held.links.setdefault(index, part.link)
+
+
 class HoldFinder:
     def __init__(self, node: Node, coverage: Coverage, links: SchedulerLinks) -> None:
         self._node = node
@@ -114,16 +135,18 @@ class HoldFinder:
         cursor = held.cursor
         cursor.require_choice_count(choice_count)
         indexes = set(range(choice_count)) - cursor.ended_choices.keys()
-        prefixes = tuple(cursor.scheduler_prefixes.values())
+        prefixes = (*cursor.scheduler_prefixes.values(), *cursor.next_prefixes.values())
         named_ids = {each for each in self._list_gateway_ids() if each.startswith(prefixes)}
-        interrupted_links: dict[int, SchedulerLink] = {}
-        silent_ids = await self._ask_schedulers(held, named_ids, indexes, interrupted_links)
+        interrupted_parts: list[_Part] = []
+        silent_ids = await self._ask_schedulers(held, named_ids, indexes, interrupted_parts)
         if not indexes <= held.links.keys():
             other_ids = {self._node.node_id, *self._coverage.count_chains(manifest)} - named_ids
-            await self._ask_schedulers(held, other_ids, indexes, {})
-        for index, link in interrupted_links.items():
-            if index in cursor.positions and link.gateway_id.startswith(cursor.scheduler_prefixes[index]):
-                held.links.setdefault(index, link)
+            await self._ask_schedulers(held, other_ids, indexes, interrupted_parts)
+        for part in sorted(interrupted_parts, key=lambda each: -each.paid_count):
+            next_prefix = cursor.next_prefixes.get(part.choice_index)
+            is_unknown = next_prefix and any(each.startswith(next_prefix) for each in silent_ids)
+            if part.choice_index in cursor.positions and not is_unknown:
+                held.links.setdefault(part.choice_index, part.link)
         if indexes & cursor.positions.keys() <= held.links.keys():
             return
         if not all(map(self._is_lost, silent_ids)):
@@ -145,7 +168,7 @@ class HoldFinder:
         held: HeldRequest,
         gateway_ids: Collection[str],
         indexes: set[int],
-        interrupted_links: dict[int, SchedulerLink],
+        interrupted_parts: list[_Part],
     ) -> set[str]:
         """Return those that have not answered, unless all of `indexes` were found first."""
         silent_ids = set(gateway_ids)
@@ -164,9 +187,8 @@ class HoldFinder:
                             silent_ids.remove(gateway_id := lookups.pop(lookup))
                             found = lookup.result()
                             for index in indexes.intersection(found.paid_counts):
-                                found_links = interrupted_links if index in found.interrupted_indexes else held.links
-                                if not held.cursor.is_past_part(index, gateway_id, found.paid_counts[index]):
-                                    found_links.setdefault(index, links[gateway_id])
+                                part = _Part(index, found.paid_counts[index], links[gateway_id])
+                                _add_part(held, part, index in found.interrupted_indexes, interrupted_parts)
         finally:
             for lookup in lookups:
                 lookup.cancel()

@@ -7,10 +7,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
-from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.model.job import Sampling
 from shardex.model.selection import MAX_TOP_COUNT, Adjustments
 from shardex.model.text.chat_prompt import ReasoningEffort
+from shardex.model.text.sampling_defaults import SamplingDefaults
 
 MAX_BODY_SIZE_BYTES = 1 << 20
 MAX_MESSAGE_COUNT = 1024

@@ -5,8 +5,7 @@
   after a pause reach no client.
 - A young stream has no slack for that wait, and loses little work if the scheduler was only paused. So it leaves a
   suspect scheduler sooner, if another one has its model.
-- A slow scheduler loses its partitions, and keeps streams that it may lack the CPU time for. So each of its late
-  replies moves one of them, until it keeps up.
+- Each reply reports its gateway's lag, on which `lag.py` acts.
 - Schedulers of one site fail together. So once one misses a heartbeat, each of the others must answer one.
 - Tokens are written only under a lease that each reply renews, because a scheduler that no longer hears this front end
   stops charging for them.
@@ -16,10 +15,11 @@
 import asyncio
 import collections
 import contextlib
+import dataclasses
 import itertools
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NoReturn, cast
 
 from shardex.clock import get_monotonic_s
@@ -54,9 +54,7 @@ from shardex.trust.state import TrustState
 
 MAX_SILENT_HEARTBEAT_COUNT = 7  # Counted and not timed, so that a pause of this process ends nothing.
 SUSPECT_HEARTBEAT_COUNT = 2  # From then on, the scheduler gets no new stream.
-MAX_AGE_PER_SILENT_HEARTBEAT_S = 2.0  # Of a stream that leaves. An older one has the slack for another heartbeat.
-LATE_REPLY_S = 2 * MAX_REPLY_DELAY_S
-MAX_OWN_LAG_S = 0.1  # Beyond it, this front end may be the cause of a late reply.
+MAX_AGE_PER_SILENT_HEARTBEAT_S = 4.0  # Of a stream that leaves. An older one has the slack for another heartbeat.
 IDLE_HEARTBEAT_FACTOR = 10  # An idle link skips all but one of this many heartbeats.
 MIN_ACKNOWLEDGEMENT_DELAY_S = 0.02
 TICKS_PER_ACKNOWLEDGEMENT = 2
@@ -76,7 +74,8 @@ class SchedulerLink:
         self.is_doubtful = False  # It has sent nothing since a scheduler of its site missed a heartbeat.
         # With the sequence number of the last heartbeat before each.
         self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
-        self.has_late_reply = False  # The latest one took over LATE_REPLY_S, and has moved no stream yet.
+        self.is_slow = False  # Its gateway lags, and most others do not. `LagMonitor` sets this.
+        self.replied_at_s = -math.inf  # To the latest heartbeat.
         self._trust = trust
         self._scheduler = scheduler
         self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
@@ -88,7 +87,7 @@ class SchedulerLink:
         self._sequence = self._silent_count = self._idle_count = 0
         self._heartbeat_time_s: float | None = None  # When the unanswered heartbeat was sent.
         self._lease_expiry_s = math.inf if is_local else -math.inf
-        self._is_accepting = True
+        self._is_accepting, self._lag_s = True, 0.0
         self._load_shares: tuple[dict[str, float], dict[str, float]] = {}, {}  # As of the latest heartbeat.
         self._unacknowledged: dict[int, ChoiceSink] = {}  # By stream ID.
         self._is_acknowledgement_due = False
@@ -98,6 +97,10 @@ class SchedulerLink:
     def gateway_id(self) -> str:
         """It is empty without a connection."""
         return self._channel.peer_id if self._channel else ""
+
+    @property
+    def lag_s(self) -> float:
+        return self._scheduler.loop_meter.lag_s if self.is_local else self._lag_s
 
     def is_reachable(self) -> bool:
         return self._is_accepting and self.is_answering()
@@ -182,6 +185,7 @@ class SchedulerLink:
                 record.set_result(None if task.cancelled() or task.exception() else task.result())
 
         self._awaited_records[stream.stream_id] = record
+        checkpoint = dataclasses.replace(checkpoint, is_connected=self.is_answering() and not is_outage)
         task = start_task(self._scheduler.close_stream(checkpoint))
         task.add_done_callback(handle_close)
         record.add_done_callback(lambda _: task.cancel())
@@ -206,7 +210,7 @@ class SchedulerLink:
 
     def handle_disconnect(self, channel: Channel) -> None:
         if channel is self._channel:
-            self._channel, self._heartbeat_time_s, self._silent_count = None, None, 0
+            self._channel, self._heartbeat_time_s, self._silent_count, self._lag_s = None, None, 0, 0.0
             for stream in list(self.streams.values()):
                 stream.interrupt(StreamInterruptedError(UnavailableError("lost the gateway that serves the model")))
 
@@ -252,16 +256,8 @@ class SchedulerLink:
     def interrupt_young_streams(self, has_other_scheduler: Callable[[VerifiedManifest], bool]) -> None:
         min_opened_at_s = get_monotonic_s() - self._silent_count * MAX_AGE_PER_SILENT_HEARTBEAT_S
         for stream in [each for each in self.streams.values() if each.opened_at_s > min_opened_at_s]:
-            if stream.is_repeatable and has_other_scheduler(stream.manifest):
+            if stream.is_repeatable and has_other_scheduler(stream.choice.manifest):
                 stream.interrupt(StreamInterruptedError(UnavailableError("the model's gateway is silent")))
-
-    def interrupt_youngest_stream(self, has_moved: Callable[[str, VerifiedManifest], bool]) -> None:
-        """`has_moved` gets the scheduler's ID. The youngest stream has the least slack."""
-        self.has_late_reply = False
-        for stream in reversed(self.streams.values()):
-            if stream.is_repeatable and stream.is_receiving and has_moved(self.gateway_id, stream.manifest):
-                stream.interrupt(StreamInterruptedError(UnavailableError("the model has left a slow gateway")))
-                return
 
     def send_heartbeat(self) -> None:
         if self._channel and self._heartbeat_time_s is None:
@@ -286,7 +282,7 @@ class SchedulerLink:
         if reply.sequence != self._sequence or self._heartbeat_time_s is None:
             return
         self._renew_lease(self._heartbeat_time_s)
-        self.has_late_reply = get_monotonic_s() > self._heartbeat_time_s + LATE_REPLY_S
+        self.replied_at_s, self._lag_s = get_monotonic_s(), reply.lag_s
         self._heartbeat_time_s, self._is_accepting = None, reply.is_accepting
         self._load_shares = reply.step_shares, reply.refusal_shares
         while self.unconfirmed_closes and self.unconfirmed_closes[0][0] < reply.sequence:
@@ -319,7 +315,7 @@ class SchedulerLinks:
         self._links: dict[str, SchedulerLink] = {}  # By gateway ID, without this one's.
         self._links_by_phase: dict[float, list[SchedulerLink]] = {phase_s: [] for phase_s in PHASES_S}
         self._stop_error: UnavailableError | None = None
-        self._local = local = SchedulerLink(node.trust, scheduler, True, self._get_tick_s)
+        self.local_link = local = SchedulerLink(node.trust, scheduler, True, self._get_tick_s)
         local.handle_connect(connect_in_memory(node.node_id, local.handle_message, scheduler.handle_message))
         self._tick_s = 0.0
         self._pool = ConnectionPool(node.endpoint, Role.GATEWAY, self._add_connection)
@@ -334,9 +330,13 @@ class SchedulerLinks:
         """The streams that were ever opened at other gateways."""
         return sum(link.opened_count for link in self._links.values())
 
+    @property
+    def remote_links(self) -> Iterable[SchedulerLink]:
+        return self._links.values()
+
     def get_link(self, gateway_id: str) -> SchedulerLink:
         if gateway_id == self._node.node_id:
-            return self._local
+            return self.local_link
         if gateway_id not in self._links:
             self._links[gateway_id] = SchedulerLink(self._node.trust, self._scheduler, False, self._get_tick_s)
             self._links_by_phase[select_phase_s(self._node.node_id, gateway_id)].append(self._links[gateway_id])
@@ -345,6 +345,12 @@ class SchedulerLinks:
     def get_site(self, gateway_id: str) -> str:
         service = self._node.registry.services.rows.get(gateway_id)
         return service.get_site() if service else ""
+
+    def has_other_scheduler(self, manifest: VerifiedManifest, excluded: SchedulerLink | None = None) -> bool:
+        """Another one would not have a reused prefix, which may take far longer to compute than the stream's age."""
+        links = (self.get_link(each) for each, count in self._coverage.count_chains(manifest).items() if count)
+        is_served = any(each is not excluded and each.is_reachable() for each in links)
+        return is_served and not self._scheduler.may_reuse_prefixes(manifest)
 
     def require_running(self) -> None:
         if self._stop_error:
@@ -381,15 +387,6 @@ class SchedulerLinks:
     def _handle_message(self, connection: Connection, message: Message) -> None:
         self.get_link(connection.peer_id).handle_message(connection, cast(messages.SchedulerMessage, message))
 
-    def _has_other_scheduler(self, manifest: VerifiedManifest) -> bool:
-        """Another one would not have a reused prefix, which may take far longer to compute than the stream's age."""
-        counts = self._coverage.count_chains(manifest)
-        is_served = any(count and self.get_link(each).is_reachable() for each, count in counts.items())
-        return is_served and not self._scheduler.may_reuse_prefixes(manifest)
-
-    def _has_model_moved(self, scheduler_id: str, manifest: VerifiedManifest) -> bool:
-        return scheduler_id not in self._coverage.count_chains(manifest) and self._has_other_scheduler(manifest)
-
     def _probe_site(self, site: str) -> None:
         for gateway_id, link in self._links.items():
             if self.get_site(gateway_id) == site:
@@ -397,20 +394,17 @@ class SchedulerLinks:
                 link.send_heartbeat()
 
     async def _check_links(self, phase_s: float) -> NoReturn:
-        meter, may_write, lag_s = LoadMeter(), True, 0.0
+        meter, may_write = LoadMeter(), True
         while True:
             if not phase_s:
-                self._tick_s = compute_tick_s(sum(len(link.streams) for link in (self._local, *self._links.values())))
+                self._tick_s = compute_tick_s(
+                    sum(len(link.streams) for link in (self.local_link, *self._links.values()))
+                )
             may_skip = may_write and meter.is_busy() and self._tick_s == MAX_TICK_S  # Never two in a row.
             may_write = not may_skip or precedes_busy_tick(phase_s)
             for link in self._links_by_phase[phase_s]:
                 if (silent_count := link.check_liveness(may_write)) >= SUSPECT_HEARTBEAT_COUNT:
-                    link.interrupt_young_streams(self._has_other_scheduler)
+                    link.interrupt_young_streams(self.has_other_scheduler)
                 elif silent_count and not link.is_doubtful:
                     self._probe_site(self.get_site(link.gateway_id))
-                link.has_late_reply &= lag_s < MAX_OWN_LAG_S
-                if link.has_late_reply:
-                    link.interrupt_youngest_stream(self._has_model_moved)
-            due_at_s = get_monotonic_s() + (delay_s := get_heartbeat_delay_s(phase_s))
-            await asyncio.sleep(delay_s)
-            lag_s = get_monotonic_s() - due_at_s
+            await asyncio.sleep(get_heartbeat_delay_s(phase_s))

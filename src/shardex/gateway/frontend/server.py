@@ -27,9 +27,10 @@ from shardex.gateway.frontend.completions import CompletionRoutes
 from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.draining import RequestDrain
-from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
+from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, MisdirectedError, create_error_response
 from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER, REDIRECT_HEADER
 from shardex.gateway.frontend.holds import HoldFinder
+from shardex.gateway.frontend.lag import LagMonitor
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.gateway.frontend.metrics import ApiMetrics
@@ -40,7 +41,6 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLinks
 from shardex.gateway.frontend.status_route import StatusRoute
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.health import HealthMonitor
-from shardex.gateway.heartbeat import LoopMeter
 from shardex.gateway.streams.local import LocalScheduler
 from shardex.node.config import GATEWAY_DRAIN_TIMEOUT_S
 from shardex.node.runtime import Node
@@ -93,7 +93,7 @@ class Api:
         self.certificate = load_api_certificate(node)
         self.connections = connections = ConnectionLimiter(node.config)
         self.drain = RequestDrain(lambda: scheduler.open_count)
-        self.loop_meter = LoopMeter()
+        self.loop_meter = scheduler.loop_meter
         self._node = node
         self._scheduler = scheduler
         self._metrics = metrics = ApiMetrics()
@@ -103,6 +103,7 @@ class Api:
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
         self._links = links = SchedulerLinks(node, scheduler, self._coverage)
+        self._lag = lag = LagMonitor(links)
         self._models = ModelRoutes(node, scheduler, tokenizers, self._coverage, links)
         self.use_reporter = self._models.use_reporter
         dispatcher = Dispatcher(node, scheduler, self._coverage, links)
@@ -119,6 +120,8 @@ class Api:
             "api_remote_streams_total", "Streams opened at other gateways.", lambda: links.remote_stream_count
         )
         node.metrics.add("refusals_frontend_total", "Refused for this CPU.", lambda: load_limit.refusal_count)
+        node.metrics.add("moved_clients_total", "Sent away by this gateway's lag.", lambda: lag.moved_client_count)
+        node.metrics.add("moved_streams_total", "Taken from a lagging scheduler.", lambda: lag.moved_stream_count)
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
         node.metrics.add("loop_lag_seconds", "The median lateness of a timer.", lambda: self.loop_meter.lag_s)
@@ -182,8 +185,12 @@ class Api:
             run_periodically(self.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S),
             run_periodically(self.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S),
             self.health.run(),
-            self.loop_meter.run(self._load_limit.record_lag),
+            self.loop_meter.run(self._record_lag),
         )
+
+    def _record_lag(self, compute_lag_s: float, elapsed_s: float) -> None:
+        self._load_limit.record_lag(compute_lag_s, elapsed_s)
+        self._lag.check_lags()
 
     async def refresh(self) -> None:
         self.connections.evict_excess()
@@ -242,6 +249,8 @@ class Api:
     def _limit_load(self, handler: _KeyedHandler) -> _KeyedHandler:
         async def handle_request(request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
             """A held stream is running already, and the requests that queued during a pause are no lasting load."""
+            if self._links.local_link.is_slow and REDIRECT_HEADER in request.headers:
+                raise MisdirectedError("this gateway's event loop lags; use another")
             is_exempt = LAST_EVENT_ID_HEADER in request.headers or self._scheduler.get_recovery_s() > 0
             with self._load_limit.hold_request(caller.account_id, is_exempt, REDIRECT_HEADER in request.headers):
                 return await handler(request, caller)
@@ -287,8 +296,8 @@ class Api:
             raise UnavailableError("the gateway is stopping")
         if not self._node.trust.has_lease:
             raise UnavailableError("the gateway has no trust lease")
-        if (lag_s := self.loop_meter.lag_s) > MAX_READY_LAG_S:
-            raise UnavailableError(f"the gateway is overloaded: lag_s={lag_s:.2f} exceeds {MAX_READY_LAG_S}")
+        if (lag_s := self.loop_meter.lag_s) > MAX_READY_LAG_S or self._links.local_link.is_slow:
+            raise UnavailableError(f"the gateway is overloaded: its event loop has lag_s={lag_s:.2f}")
         return create_json_response({"status": "ok"})
 
 

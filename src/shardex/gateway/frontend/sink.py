@@ -95,9 +95,10 @@ class ChoiceSink:
             self._write_events(is_last=True)
         self._on_end()
 
-    async def confirm_client(self) -> None:
-        if self._stream:
-            await self._stream.confirm_client()
+    async def announce_scheduler(self, scheduler_id: str) -> None:
+        """Raise UnavailableError unless a client that may resume has learned where its stream is to continue."""
+        if self._stream and self.cursor:
+            await self._stream.confirm_event(self.cursor.create_announcement(scheduler_id))
 
     def stop_pausing(self) -> None:
         """The scheduler is lost, so this gateway itself pays for the queued tokens."""

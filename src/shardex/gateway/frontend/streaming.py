@@ -12,9 +12,10 @@ from typing import Any, cast
 from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.frontend.connections import get_descriptor, read_acknowledgement_age_s
-from shardex.gateway.frontend.errors import encode_error_event
+from shardex.gateway.frontend.connections import get_descriptor, wait_for_acknowledgement
+from shardex.gateway.frontend.errors import StreamFencedError, encode_error_event
 from shardex.gateway.frontend.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.frontend.responses import EventStreamResponse
 
@@ -23,8 +24,6 @@ POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
 PAUSE_POLL_INTERVAL_S = 0.02
 HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
-MAX_ACKNOWLEDGEMENT_AGE_S = 0.5  # A resuming client leaves only after a longer silence.
-CONFIRMATION_TIMEOUT_S = 2.0
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 
 
@@ -63,15 +62,11 @@ class EventStream:
         """Whether the status is 200, whatever happens next."""
         return self._response.prepared or bool(self._queue)
 
-    async def confirm_client(self) -> None:
-        """Raise UnavailableError unless the client is connected. After a partition, its close arrives late."""
-        deadline_s = self._loop.time() + CONFIRMATION_TIMEOUT_S
-        if read_acknowledgement_age_s(self._request) > MAX_ACKNOWLEDGEMENT_AGE_S:
-            self.send_event(_KEEPALIVE_COMMENT)
-        while read_acknowledgement_age_s(self._request) > MAX_ACKNOWLEDGEMENT_AGE_S:
-            if self._loop.time() >= deadline_s:
-                raise UnavailableError(f"the client has acknowledged no byte for {CONFIRMATION_TIMEOUT_S:g} s")
-            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+    async def confirm_event(self, event: bytes) -> None:
+        """Send `event`, or else a comment. Raise UnavailableError unless the client's machine acknowledges it."""
+        sent_at_s = get_monotonic_s()
+        self.send_event(event or _KEEPALIVE_COMMENT)
+        await wait_for_acknowledgement(self._request, sent_at_s)
 
     def stop_pausing(self) -> None:
         self._is_paused = lambda: False
@@ -126,8 +121,10 @@ class EventStream:
             self._written_at_s = self._loop.time()
             if (transport := self._transport) and not transport.is_closing():
                 transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
-                if on_sent and not transport.is_closing():  # A failed write closes it.
-                    on_sent()
+            if not transport or transport.is_closing():  # A failed write closes it.
+                self.is_flushed.clear()  # Otherwise the output would end as delivered, and its replay would be unpaid.
+            elif on_sent:
+                on_sent()
         elif not self._error:
             if not self._queue:
                 self._is_direct = False
@@ -210,6 +207,10 @@ class EventStream:
             last_events = task.result() if task.done() else b""
             if self._error:
                 raise self._error
+        except StreamFencedError:  # The other front end may have attached late, for a connection that the client left.
+            if self._transport:
+                self._transport.close()
+            raise ConnectionResetError from None
         except Exception as error:
             return encode_error_event(error, self._request)
         return last_events

@@ -5,11 +5,11 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ConvictedOutputError, NoRouteError, OutageError, UnavailableError
+from shardex.errors import NoRouteError, OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
-from shardex.gateway.frontend.errors import HoldNotFoundError
+from shardex.gateway.frontend.errors import HoldNotFoundError, StreamFencedError
 from shardex.gateway.frontend.sink import ChoiceSink
-from shardex.gateway.request import STALLED_COMMIT_DURATION_S, OversizedRequestError
+from shardex.gateway.request import OversizedRequestError
 from shardex.gateway.streams import messages
 from shardex.gateway.streams.checkpoint import AttemptCheckpoint, Checkpoint
 from shardex.gateway.streams.messages import FailureKind
@@ -29,10 +29,6 @@ class StreamInterruptedError(UnavailableError):
         self.is_during_takeover = cause.is_during_takeover
         self.is_complete = False  # The output has ended and was sent, and only its record is missing.
         self.member_ids: list[str] = []  # Of all attempts so far.
-
-
-class StreamFencedError(UnavailableError):
-    """The client has attached to the stream again, or its hold has just ended."""
 
 
 class Link(Protocol):
@@ -55,32 +51,34 @@ class TokenStream:
     ) -> None:
         """`on_request_id` also gets whether the stream has started."""
         self.stream_id = stream_id
+        self.choice = choice
         self.sink = sink
         self.record: RequestRecord | None = None  # From the result.
         self.opened_at_s = get_monotonic_s()
-        self.manifest = choice.manifest
         # Whether another scheduler could take its place, and would repeat only the work since `opened_at_s`.
         self.is_repeatable = not (choice.is_attaching or choice.is_fully_verified)
         self._machine = StateMachine(FRONTEND_TRANSITIONS, FrontendState.OPENING)
-        self._choice = choice
         self._link = link
         self._trust = trust
         self._on_request_id = on_request_id
         self._result: asyncio.Future[RequestRecord | Exception] | None = asyncio.get_running_loop().create_future()
         self._tasks: set[asyncio.Task[None]] = set()
         self._ending: asyncio.Task[None] | None = None
-        self._ready_at_s = self.opened_at_s
         self._discard_count = self._inherited_count = 0  # The second counts the tokens that other front ends sent.
         self._request_id, self._process_id = "", b""
         self._attempts: list[AttemptCheckpoint] = []
         self._is_output_ready = self._has_lost_charge = False  # Of a buffered output.
         self._is_validated = self._is_complete = self._is_aborted = self._is_interrupted = False
-        self._is_attached = self._is_fenced = False
+        self._is_attached = self._is_fenced = self._has_lost_client = False
 
     @property
     def is_receiving(self) -> bool:
         """Whether it streams tokens to its client, and expects more."""
         return bool(self._attempts) and self._machine.accepts_event(Event.OUTPUT)
+
+    @property
+    def _has_replayed_tokens(self) -> bool:
+        return self._is_attached and not self.sink.is_buffered and self.sink.accepted_count > 0
 
     async def run(self, sizes: list[tuple[int, int]]) -> RequestRecord:
         """Return once the record is durable. The caller must then resolve `is_sent` of a buffered sink."""
@@ -98,10 +96,9 @@ class TokenStream:
             record = result
             assert self._ending, "a successful result follows the end of its output"
             await self._ending
-            if sink.is_buffered:
-                self._require_unconvicted_members(record)
         except BaseException as error:
-            self._close(False, is_held=isinstance(error, asyncio.CancelledError))
+            self._has_lost_client = isinstance(error, asyncio.CancelledError)
+            self._close(False)
             raise
         finally:
             for task in self._tasks:
@@ -112,7 +109,7 @@ class TokenStream:
         return record
 
     def _create_opening(self, sizes: list[tuple[int, int]]) -> messages.StreamMessage:
-        choice, sink = self._choice, self.sink
+        choice, sink = self.choice, self.sink
         if choice.hold and choice.is_attaching:
             return messages.AttachStream(self.stream_id, choice.hold)
         vocabulary_size = choice.manifest.content.architecture.vocabulary_size
@@ -146,22 +143,18 @@ class TokenStream:
 
     def interrupt(self, error: StreamInterruptedError) -> None:
         """End the stream without the scheduler's result, once the tokens that it has received are sent."""
-        if not self._attempts:
+        if not (self._attempts or self._has_replayed_tokens):
             self._has_lost_charge = self._is_output_ready and self._machine.accepts_event(Event.RESULT)
             self.fail(error)
         elif self._machine.accepts_event(Event.RESULT):
-            self._is_interrupted = True
             self.sink.stop_pausing()
-            if self._machine.apply_event(Event.END):
-                is_complete = self.sink.is_stopped or self.sink.accepted_count == self._choice.max_tokens
-                ending = self._end_output(is_complete and not self._is_aborted, list(self._tasks))
-                self._ending = self._start_task(ending)
             self._machine.apply_event(Event.RESULT)
+            self._end_interrupted_output()
             self._set_result(error)
 
     def get_checkpoint(self) -> Checkpoint | None:
         """Call after `run`. Return None unless this stream has sent a token, or may be charged for an unsent output."""
-        choice, attempts = self._choice, [attempt for attempt in self._attempts if attempt.token_ids]
+        choice, attempts = self.choice, [attempt for attempt in self._attempts if attempt.token_ids]
         paid_count = choice.continuation.paid_count if choice.continuation else 0
         sent_count = max(self.sink.sent_count, self._inherited_count)
         if self._is_fenced or not (self._has_lost_charge or (attempts and sent_count > paid_count)):
@@ -177,6 +170,7 @@ class TokenStream:
             sent_count,
             choice.continuation,
             choice.hold is not None,
+            self._has_lost_client,
         )
 
     def add_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
@@ -189,7 +183,7 @@ class TokenStream:
             return
         try:
             if not sink.is_buffered:  # That is tested before it is sent, so that its error follows its record.
-                self._trust.require(self._choice.manifest)
+                self._trust.require(self.choice.manifest)
             sink.add_tokens(token_ids)
         except OutageError as error:  # The continuation computes these tokens again.
             self.interrupt(StreamInterruptedError(error))
@@ -205,6 +199,7 @@ class TokenStream:
                 self._handle_result(message)
             case messages.StreamStarted() if machine.apply_event(Event.START):
                 self._request_id, self._process_id = message.request_id, message.process_id
+                self.choice.is_admitted = True
                 self._on_request_id(message.request_id, True)
             case messages.StreamRecorded():  # It may arrive before `run` has returned.
                 self.record = message.record
@@ -215,20 +210,22 @@ class TokenStream:
             case messages.AbortStream() if machine.apply_event(Event.ABORT):
                 self._is_aborted = True
                 sink.abort(message.failure.create_error())
-            case messages.StreamAttached() if self._choice.is_attaching and machine.accepts_event(Event.START):
+            case messages.StreamAttached() if self.choice.is_attaching and machine.accepts_event(Event.START):
                 try:
                     self._replay_stream(message)
-                except Exception as error:  # The caller also handles the messages of other streams.
-                    self.fail(error)
+                except Exception as cause:  # The caller also handles the messages of other streams.
+                    self.fail(cause)
             case messages.LoggedTokens():
                 self._replay_tokens(message.token_ids, message.edge_digests)
             case messages.FenceStream():
                 self._is_fenced = True  # The next front end has the checkpoint.
-                self.fail(StreamFencedError("the stream is no longer held for this connection"))
+                error = StreamFencedError("the stream is no longer held for this connection")
+                error.is_during_takeover = self.choice.is_attaching
+                self.fail(error)
             case _ if not machine.accepts_event(Event.OUTPUT):
                 pass
             case messages.SelectedTokens():
-                self._choice.selected_tokens.update(message.tokens)
+                self.choice.selected_tokens.update(message.tokens)
             case messages.WithholdCalls():
                 sink.withhold_calls()
             case messages.DiscardTokens():
@@ -239,7 +236,7 @@ class TokenStream:
             self._start_task(self._report_mask(message))  # The first one may precede the start.
 
     def _replay_stream(self, attached: messages.StreamAttached) -> None:
-        choice = self._choice
+        choice = self.choice
         request_ids = [each.request_id for each in attached.messages if isinstance(each, messages.StreamStarted)]
         if attached.continuation:
             request_ids = [attached.continuation.first_request_id]
@@ -253,6 +250,7 @@ class TokenStream:
             raise UnavailableError("a member was convicted before its tool call was sent")
         if continuation := attached.continuation:
             if continuation.paid_count:
+                choice.is_admitted = True
                 choice.earlier_record = self._link.expect_earlier_record(self.stream_id)
             choice.selected_tokens.update(attached.earlier_tokens)
             self._on_request_id(continuation.first_request_id, True)
@@ -293,17 +291,27 @@ class TokenStream:
             error = StreamInterruptedError(error)
         elif result.failure_kind is FailureKind.INTERNAL:
             error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
-        if isinstance(error, StreamInterruptedError) and self._is_attached and self._ending and not self._ending.done():
-            self._is_interrupted = True  # The replayed tokens are sent first.
+        if isinstance(error, StreamInterruptedError) and self._has_replayed_tokens:
+            self._end_interrupted_output()
         else:
             self._close(False, error)
-        self.sink.report_failure(None if self._choice.continuation else result.record)  # It lacks the earlier jobs.
+        self.sink.report_failure(None if self.choice.continuation else result.record)  # It lacks the earlier jobs.
         self._set_result(error)
 
     def _can_continue_after(self, error: UnavailableError) -> bool:
+        has_started = bool(self._request_id) and not self.sink.is_buffered  # Its client may have status 200.
         if isinstance(error, OutageError):
-            return bool(self._request_id) and not self.sink.is_buffered
-        return isinstance(error, NoRouteError) and bool(self._attempts)  # Another partition may have the block.
+            return has_started
+        if not self._attempts and self._has_replayed_tokens:
+            return True  # A continuation was refused after this front end had attached to it.
+        return has_started and isinstance(error, NoRouteError)  # Another partition may have the block.
+
+    def _end_interrupted_output(self) -> None:
+        """Close the stream once the tokens that it has received are sent."""
+        self._is_interrupted = True
+        if not self._ending:
+            is_complete = self.sink.is_stopped or self.sink.accepted_count == self.choice.max_tokens
+            self._ending = self._start_task(self._end_output(is_complete and not self._is_aborted, list(self._tasks)))
 
     async def _report_progress(self, is_complete: bool) -> None:
         if is_complete:
@@ -312,8 +320,8 @@ class TokenStream:
         self._link.send(messages.StreamProgress(self.stream_id, sink.released_count, sink.can_discard_tokens()))
 
     async def _report_mask(self, query: messages.QueryMask) -> None:
-        assert self._choice.constraint
-        mask = await self._choice.constraint.compute_mask(query.output_ids)
+        assert self.choice.constraint
+        mask = await self.choice.constraint.compute_mask(query.output_ids)
         self._link.send(messages.TokenMask(self.stream_id, query.query_id, mask))
 
     async def _validate_output(self) -> None:
@@ -330,7 +338,7 @@ class TokenStream:
                 raise UnavailableError(f"the client read too little in {FLUSH_TIMEOUT_S:g} s to continue") from None
 
     def _list_member_ids(self) -> list[str]:
-        earlier_ids = self._choice.continuation.member_ids if self._choice.continuation else ()
+        earlier_ids = self.choice.continuation.member_ids if self.choice.continuation else ()
         return sorted({*earlier_ids, *(each for attempt in self._attempts for each in attempt.ticket.member_ids)})
 
     async def _end_output(self, is_complete: bool, queries: Sequence[asyncio.Task[None]] = ()) -> None:
@@ -341,26 +349,18 @@ class TokenStream:
         if is_complete:
             await self._validate_output()
             if sink.is_withholding_output:
-                self._trust.require(self._choice.manifest)
+                self._trust.require(self.choice.manifest)
                 if self._is_interrupted and any(map(self._trust.is_convicted, self._list_member_ids())):
                     raise UnavailableError("a member was convicted before its tool call was sent")
             sink.release_output()
         if sink.is_ready:
             await sink.is_ready.wait()
         if sink.is_buffered:
-            self._ready_at_s, self._is_output_ready = get_monotonic_s(), True
+            self._is_output_ready = True
             self._link.send(messages.OutputReady(self.stream_id, sink.accepted_count))
         else:
             self._is_complete = is_complete
             self._close(True)
-
-    def _require_unconvicted_members(self, record: RequestRecord) -> None:
-        """The scheduler has made this test too, but its result may have been late. A replay confirms any member."""
-        is_late = self._is_attached or get_monotonic_s() >= self._ready_at_s + STALLED_COMMIT_DURATION_S
-        if not is_late or self._choice.is_fully_verified:
-            return
-        if any(job.credit and self._trust.is_convicted(job.signed_receipt.receipt.member_id) for job in record.jobs):
-            raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._tasks.add(task := asyncio.create_task(coroutine))
@@ -376,10 +376,14 @@ class TokenStream:
         if self._result and not self._result.done():
             self._result.set_result(result)
 
-    def _close(self, is_delivered: bool, error: Exception | None = None, is_held: bool = False) -> None:
+    def _close(self, is_delivered: bool, error: Exception | None = None) -> None:
         if not self._machine.apply_event(Event.CLOSE):
             return
         if not is_delivered:
             self.sink.abort(error or UnavailableError("the stream was cancelled"))
         is_delivered &= not self._is_interrupted  # The scheduler may not know yet that it must stop generating.
-        self._link.send_close(messages.CloseStream(self.stream_id, self.sink.sent_count, is_delivered, is_held))
+        is_interrupted = self._is_interrupted or isinstance(error, StreamInterruptedError)
+        close = messages.CloseStream(
+            self.stream_id, self.sink.sent_count, is_delivered, self._has_lost_client, is_interrupted
+        )
+        self._link.send_close(close)

@@ -1,4 +1,11 @@
-"""Connects routing, running and auditing, and takes a request from admission to its durable record."""
+"""Connects routing, running and auditing, and takes a request from admission to its durable record.
+
+- A request needs a trusted manifest, then credit, then admission. Only then does a member hear of it.
+- A cancelled or failed request still gets its record, in the background, so that its sent tokens are paid.
+- A revocation or the loss of the lease aborts every request that it affects, also one without a running attempt.
+- After LEDGER_TIMEOUT_S without a ledger write, every request is answered without waiting for its record.
+- A fence takes this gateway's checks and reservations, but not its requests, which reserve their credit again.
+"""
 
 import asyncio
 import contextlib
@@ -18,6 +25,7 @@ from shardex.gateway.scheduler.admission.slots import SlotPool
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.demand import SAMPLE_INTERVAL_S, DemandMeter
+from shardex.gateway.scheduler.pricing import compute_max_credit
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
 from shardex.gateway.scheduler.running.billing import Billing
@@ -25,7 +33,6 @@ from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.closer import Closer
 from shardex.gateway.scheduler.running.first_token import Phase
 from shardex.gateway.scheduler.running.generation import Generation
-from shardex.gateway.scheduler.running.pricing import compute_max_credit
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
@@ -152,7 +159,7 @@ class Engine:
                 if request.is_fully_verified or request.selector:
                     slots = self._full_verifications if request.is_fully_verified else self._selections
                     capacity.enter_context(slots.hold_slot(request.account_id))
-                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
+                await self.admission.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
                 generation.first_token_timer.end_phase(Phase.ADMISSION)
                 self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))

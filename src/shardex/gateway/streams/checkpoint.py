@@ -1,9 +1,13 @@
 """What a front end keeps of a stream, so that its own gateway can close it if the scheduler does not."""
 
 import dataclasses
+from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from shardex.chain.ticket import Ticket
 from shardex.gateway.request import Continuation
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 
 
@@ -30,6 +34,8 @@ class Checkpoint:
     sent_count: int  # It is final, and includes the tokens of `continuation`.
     continuation: Continuation | None = None
     is_held: bool = False  # Another front end may attach to the stream.
+    has_lost_client: bool = False
+    is_connected: bool = False  # Its scheduler answers, and so will confirm its record.
 
     def list_inputs(self) -> list[list[int]]:
         """Return the token IDs on each attempt's first edge. An attempt may discard tokens of those before it."""
@@ -38,3 +44,9 @@ class Checkpoint:
             token_ids = token_ids[: attempt.ticket.prompt_token_count] + attempt.token_ids
             inputs.append(token_ids[:-1])
         return inputs
+
+
+def merge_part_records(records: Sequence[RequestRecord]) -> RequestRecord:
+    """Return what a response reports of a continued stream, whose parts have `records` as their final ones."""
+    jobs = [job for record in records for job in record.jobs]
+    return replace(records[0], jobs=jobs, fee=sum(record.prior_fee + record.fee for record in records), prior_fee=0)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from shardex.errors import UnavailableError
+from shardex.gateway.heartbeat import LoopMeter
 from shardex.gateway.prober import ServiceProber
 from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.messages import Channel
@@ -42,6 +43,8 @@ def connect_in_memory(node_id: str, frontend_handler: MessageHandler, scheduler_
 
 class LocalScheduler(Protocol):
     """Streams use only `handle_message` and `close_stream`. The rest reports the scheduler's state, or stops it."""
+
+    loop_meter: LoopMeter  # The front end runs it.
 
     @property
     def open_count(self) -> int:

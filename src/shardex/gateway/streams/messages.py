@@ -124,6 +124,7 @@ class CloseStream(StreamMessage):
     sent_count: int
     is_delivered: bool  # The whole output was written. Otherwise the generation is cancelled.
     is_held: bool = False  # The client's connection was lost, so a generation with a hold continues.
+    is_interrupted: bool = False  # The front end will continue the stream elsewhere, so a hold keeps the sent tokens.
 
 
 class AcknowledgeTokens(Message):
@@ -222,8 +223,8 @@ class EarlierRecord(StreamMessage):
 
 
 class HoldsFound(StreamMessage):
-    paid_counts: dict[int, int]  # By choice index: the tokens that precede its part. They are 0 unless it is continued.
-    interrupted_indexes: list[int]  # Those of them that have ended here, and may have been continued elsewhere.
+    paid_counts: dict[int, int]  # By choice index: the tokens of the parts that have ended.
+    interrupted_indexes: list[int]  # Those whose part has ended here, and may have been continued elsewhere.
 
 
 class FenceStream(StreamMessage):
@@ -256,6 +257,7 @@ class HeartbeatReply(Message):
     # By manifest ID: how much of their deadlines a step and a prompt take together, on each model's best chain in use.
     step_shares: dict[str, float] = field(default_factory=dict)
     refusal_shares: dict[str, float] = field(default_factory=dict)  # Of each model's recent requests.
+    lag_s: float = 0.0  # Of the gateway's event loop.
 
 
 FrontendMessage = (

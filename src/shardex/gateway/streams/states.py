@@ -28,7 +28,7 @@ class Event(enum.IntEnum):
     ATTACH = enum.auto()
     DETACH = enum.auto()  # The front end, or its client's connection, is lost.
     DELIVER = enum.auto()  # A front end has written the whole output.
-    RELEASE = enum.auto()  # A timeout, an eviction, a cancellation or a failure.
+    RELEASE = enum.auto()  # A timeout, an eviction, a cancellation, or a failure that no continuation would overcome.
 
 
 class FrontendState(enum.IntEnum):
@@ -52,6 +52,8 @@ class HoldState(enum.IntEnum):
     ATTACHED = enum.auto()
     HELD = enum.auto()  # The generation continues without a front end.
     DELIVERED = enum.auto()  # The output is paid, and is kept because its end may not have reached the client.
+    ENDING = enum.auto()  # The generation has failed or was given up, and its sent tokens are not yet counted.
+    INTERRUPTED = enum.auto()  # Only those tokens are kept, for one front end that continues the stream.
     RELEASED = enum.auto()
 
 
@@ -84,15 +86,13 @@ SCHEDULER_TRANSITIONS: Mapping[SchedulerState, Mapping[Event, SchedulerState]] =
     _S.RECORDED: {Event.CLOSE: _S.DONE},
     _S.DONE: {},
 }
+_HOLD_ENDINGS = {Event.ABORT: _H.ENDING, Event.CLOSE: _H.RELEASED, Event.RELEASE: _H.RELEASED}
 HOLD_TRANSITIONS: Mapping[HoldState, Mapping[Event, HoldState]] = {
-    _H.ATTACHED: {
-        Event.ATTACH: _H.ATTACHED,
-        Event.DETACH: _H.HELD,
-        Event.DELIVER: _H.DELIVERED,
-        Event.RELEASE: _H.RELEASED,
-    },
-    _H.HELD: {Event.ATTACH: _H.ATTACHED, Event.DELIVER: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
-    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
+    _H.ATTACHED: {Event.ATTACH: _H.ATTACHED, Event.DETACH: _H.HELD, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
+    _H.HELD: {Event.ATTACH: _H.ATTACHED, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
+    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, **_HOLD_ENDINGS},
+    _H.ENDING: {Event.RESULT: _H.INTERRUPTED, Event.RELEASE: _H.RELEASED},
+    _H.INTERRUPTED: {Event.ATTACH: _H.RELEASED, Event.RELEASE: _H.RELEASED},
     _H.RELEASED: {},
 }
 

@@ -21,7 +21,7 @@ from shardex.model.quantization import select_group_dtype
 
 WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
-GGUF_LINK_NAME = "shardex-weights.gguf"  # In a directory from `gguf_input`.
+GGUF_LINK_NAME = "shardex-weights.gguf"  # In a directory from `gguf_directory`.
 # Old checkpoints store this buffer; transformers ignores it and derives it from config.json.
 _IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
 _SCALE_SUFFIX = "_scale_inv"  # Follows the name of an FP8 matrix.

@@ -5,12 +5,11 @@ has a `max_tokens`, which takes precedence there too.
 """
 
 from pathlib import Path
-from typing import Annotated, Any
-
-import msgspec
+from typing import Any
 
 from shardex.errors import InvalidInputError
 from shardex.model.checkpoints.huggingface_config import read_json
+from shardex.model.text.sampling_defaults import SamplingDefaults
 
 FILE_NAME = "generation_config.json"
 # The values, other than null, with which each setting has no effect.
@@ -54,22 +53,6 @@ _DEFAULT_SAMPLING_VALUES: dict[str, list[object]] = {
     "repetition_penalty": [1],
     "max_new_tokens": [],
 }
-
-
-class SamplingDefaults(msgspec.Struct, frozen=True):
-    """The settings of generation_config.json that replace an omitted parameter, as in vLLM."""
-
-    temperature: Annotated[float, msgspec.Meta(ge=0, le=100)] | None = None
-    top_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    top_k: Annotated[int, msgspec.Meta(ge=-1, lt=1 << 31)] | None = None
-    min_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    repetition_penalty: Annotated[float, msgspec.Meta(ge=0.01, le=100)] | None = None
-    max_new_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    do_sample: bool | None = None
-
-    def __post_init__(self) -> None:
-        if self.do_sample is False:
-            msgspec.structs.force_setattr(self, "temperature", 0.0)
 
 
 def check_generation_settings(directory: Path) -> None:

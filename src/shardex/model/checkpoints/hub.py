@@ -42,7 +42,7 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
 
 def _resolve_gguf_file(path: Path, is_offline: bool) -> Path:
     """Unless it exists, `path` is OWNER/REPOSITORY/FILE on the Hub."""
-    from shardex.model.checkpoints.gguf_input.directory import create_gguf_directory  # Only publishers need gguf.
+    from shardex.model.checkpoints.gguf_directory import create_gguf_directory  # Only publishers need gguf.
     from shardex.model.checkpoints.gguf_input.reader import SPLIT_PATTERN
 
     if not path.exists() and not path.is_absolute() and len(path.parts) > 2:

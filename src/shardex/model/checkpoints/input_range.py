@@ -15,8 +15,8 @@ from shardex.model.checkpoints.checkpoint import Checkpoint, map_tensors
 from shardex.model.checkpoints.packed_file import StoredTensor
 from shardex.model.checkpoints.safetensors_format import VALUE_DTYPES
 from shardex.model.execution.layer import ReferenceRun, apply_layer
-from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import WeightLoader
+from shardex.model.expert_routing import Router
 from shardex.model.families import FAMILIES
 from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
 from shardex.model.quantization import widen_values

@@ -30,7 +30,6 @@ from shardex.manifest.schema import (
     VerifiedManifest,
     WireDtype,
 )
-from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoints.checkpoint import Checkpoint, get_packed_form, open_checkpoint, quantize_checkpoint
 from shardex.model.checkpoints.generation_config import check_generation_settings
 from shardex.model.checkpoints.huggingface_config import read_json
@@ -43,6 +42,7 @@ from shardex.model.text.isolated_tokenizer import check_tokenizer_files
 from shardex.model.text.tokenizer import TOKENIZER_FILE_PATHS
 from shardex.model.text.tokenizer_config import TEMPLATE_DIRECTORY_NAME
 from shardex.trust.identity import Identity
+from shardex.trust.manifest_signing import sign_manifest
 
 logger = logging.getLogger(__name__)
 

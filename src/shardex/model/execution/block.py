@@ -16,8 +16,8 @@ from shardex.model.execution.executor import Executor, Segment
 from shardex.model.execution.head import Head
 from shardex.model.execution.kv_cache import KvCache
 from shardex.model.execution.layer import ReferenceRun, RunObserver, apply_layer
-from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import LayerWeights, WeightLoader
+from shardex.model.expert_routing import Router
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout

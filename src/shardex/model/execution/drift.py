@@ -61,8 +61,9 @@ class NoisyMatmul:
     errs alike on rows that repeat, so attention over them keeps its error whole, but averages the other three away.
     """
 
-    def __init__(self, drift: Drift, bias_sign: int) -> None:
+    def __init__(self, drift: Drift, bias_sign: int, uses_kernels: bool = True) -> None:
         self.drift = drift
+        self.uses_kernels = uses_kernels  # For the products with weights, which are then in float32.
         self._bias_sign = bias_sign
         self._column_factors: dict[Callable[[Array], Array], tuple[Array, Array]] = {}
 

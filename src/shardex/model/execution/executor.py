@@ -14,8 +14,8 @@ from shardex.model.execution.matrix import Matrix
 from shardex.model.execution.page_pool import PagePool
 from shardex.model.execution.recurrent_cache import ChunkPools, RecurrentCache
 from shardex.model.execution.rope import get_rotation_table
-from shardex.model.execution.routing import extend_digests
 from shardex.model.execution.weights import LayerWeights, MlpWeights
+from shardex.model.expert_routing import DIGEST_DTYPE, extend_digests
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.job_layout import BlockLayout
@@ -92,9 +92,8 @@ class Executor:
         self._active_count = experts.active_count
         state_width, mlp_width = pad_to_panels(architecture.hidden_size), pad_to_panels(architecture.intermediate_size)
         max_mlp_width = pad_to_panels(max(layer.mlp.gate.output_size if layer.mlp else 0 for layer in layers))
-        self._dense_indices = [index for index, layer in enumerate(layers) if not layer.router]
         # In values per row: the states; the input and the output of a product; the same for the slots of experts;
-        # the input or the output of a gate; each layer's choices of experts; and the routing table.
+        # the input or the output of a gate; each layer's choices of experts, and their hashes; and the routing table.
         widths = (
             state_width,
             max(state_width, query_width, max_mlp_width, *(pad_to_panels(layer.output.input_size) for layer in layers)),
@@ -109,6 +108,7 @@ class Executor:
             experts.active_count * max(state_width, 2 * mlp_width),
             state_width if architecture.recurrence else 0,
             2 * experts.active_count * len(layers),
+            2 * len(layers) if experts.count else 0,
             4 * experts.active_count + experts.count,
         )
         (
@@ -118,6 +118,7 @@ class Executor:
             self._slot_outputs,
             self._gates,
             self._choices,
+            self._hashes,
             table,
             size_bytes,
         ) = itertools.accumulate(VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths)
@@ -150,6 +151,10 @@ class Executor:
                 *(self._create_mlp_operations(layer, layer.mlp) if layer.mlp else ()),
             ]
             operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
+        if experts.count:
+            self._tables.append(flags := np.array([bool(layer.router) for layer in layers], np.int64))
+            hashing = Operation(program.HASH_CHOICES, self._choices, self._hashes, len(layers))
+            operations.append(hashing._replace(weights=flags.ctypes.data))
         self.encoded_offset = self._inputs if layout.output_dtype == "int16" else 0
         if self.encoded_offset:
             stride = layout.output_state_size_bytes
@@ -199,7 +204,7 @@ class Executor:
             cache.token_count += row_count
         output = self._program.run_pass(states, total_row_count, total_output_count, rotations[1], fields)
         if input_digests is not None:
-            self._record_choices(output, segments, input_digests)
+            self._extend_digests(output, segments, input_digests)
         return output
 
     def _extend_rotations(self, position_count: int) -> tuple[int, tuple[int, ...], list[Array]]:
@@ -211,17 +216,11 @@ class Executor:
         fields = (*(table.ctypes.data for table in tables), *self._batch_fields)
         return min(map(len, tables)) - _OVERREAD_COUNT, fields, tables
 
-    def _record_choices(self, workspace: memoryview, segments: Sequence[Segment], input_digests: Array) -> None:
-        """Extend each cache's routing digests. The last layer has routed only the output rows."""
-        shape = (len(self._layers), MAX_PASS_ROW_COUNT, self._active_count)
-        choices, start, output_start = np.ndarray(shape, np.int64, workspace, self._choices), 0, 0
-        for cache, row_count, output_row_count in segments:
-            rows = choices[:, start : start + row_count].copy()
-            rows[-1, row_count - output_row_count :] = choices[-1, output_start : output_start + output_row_count]
-            rows[self._dense_indices] = np.arange(self._active_count)
-            position = cache.token_count - row_count
-            extend_digests(cache.routing_digests, input_digests[start : start + row_count], rows, position)
-            start, output_start = start + row_count, output_start + output_row_count
+    def _extend_digests(self, workspace: memoryview, segments: Sequence[Segment], input_digests: Array) -> None:
+        hashes, stop = np.ndarray((len(input_digests), len(self._layers)), DIGEST_DTYPE, workspace, self._hashes), 0
+        for cache, row_count, _ in segments:
+            rows = slice(stop, stop := stop + row_count)
+            extend_digests(cache.routing_digests, input_digests[rows], hashes[rows], cache.token_count - row_count)
 
     def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
         """Yield the operations that compute queries, keys and values."""

@@ -35,7 +35,7 @@ class KvCache:
         self.pool = pool
         self.capacity = capacity
         self.token_count = 0
-        self.routing_digests = bytearray()  # See `routing.py`. The next pass drops those of truncated positions.
+        self.routing_digests = bytearray()  # See `expert_routing`. The next pass drops those of truncated positions.
 
     def find_restorable_count(self, position_count: int) -> int:
         """Return the most positions, up to `position_count`, to which this cache can return."""

@@ -17,8 +17,8 @@ from shardex.model.execution.kv_rounding import FlipNoise, round_heads
 from shardex.model.execution.matrix import Matrix
 from shardex.model.execution.recurrence import DeltaNet, compute_sigmoid
 from shardex.model.execution.rope import get_rotation_table
-from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import LayerWeights, MlpWeights
+from shardex.model.expert_routing import Router
 from shardex.model.families import FAMILIES
 from shardex.model.kernels.program import MIN_SIGMOID_SUM, SWIGLU_ALPHA, SWIGLU_LIMIT
 

@@ -89,7 +89,8 @@ class Matrix:
         float64 reference, so a defect in them would raise a tolerance and could not convict.
         """
         if isinstance(matmul, NoisyMatmul):
-            product = matmul.multiply_weights(inputs, self._multiply_in_kernels, pad_to_panels(self.output_size))
+            multiply = self._multiply_in_kernels if matmul.uses_kernels else self._multiply_slices
+            product = matmul.multiply_weights(inputs, multiply, pad_to_panels(self.output_size))
         else:
             product = self._multiply_slices(inputs, matmul)
         if self.drift_factors is not None:
@@ -111,7 +112,7 @@ class Matrix:
             product[start : start + len(rows)] = np.ndarray((len(rows), product.shape[1]), VALUE_DTYPE, memory, target)
         return product
 
-    def _multiply_slices(self, inputs: Array, matmul: Matmul) -> Array:
+    def _multiply_slices(self, inputs: Array, matmul: Matmul = np.matmul) -> Array:
         """Widen one slice of the weights at a time."""
         product = np.empty((len(inputs), pad_to_panels(self.output_size)), inputs.dtype)
         product_panels = product.reshape(len(inputs), -1, PANEL_WIDTH).transpose(1, 0, 2)

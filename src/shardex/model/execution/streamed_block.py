@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
-from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import LayerWeights, WeightLoader
+from shardex.model.expert_routing import Router
 from shardex.model.job import JobInput
 
 # Returns the verified tensors of one layer, or for None those outside the layers.

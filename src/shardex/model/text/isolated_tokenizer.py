@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from shardex.errors import InvalidInputError
-from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.model.text.call_syntax import CallSyntax, detect_call_syntax
 from shardex.model.text.chat_prompt import ReasoningEffort, render_chat_prompt
 from shardex.model.text.reply_format import ReplyFormat
+from shardex.model.text.sampling_defaults import SamplingDefaults
 from shardex.model.text.tokenizer import ContextLengthError, ModelTokenizer, select_tokenizer_files
 from shardex.model.text.vocabulary import TokenTable, Vocabulary
 from shardex.model.text.worker import Limits

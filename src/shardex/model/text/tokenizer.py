@@ -8,9 +8,9 @@ import msgspec
 from tokenizers import Tokenizer, models
 
 from shardex.errors import InvalidInputError
-from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.model.text.chat_template import list_template_variables, render_template
 from shardex.model.text.reply_format import detect_reply_format
+from shardex.model.text.sampling_defaults import SamplingDefaults
 from shardex.model.text.tokenizer_config import TEMPLATE_PATH_PREFIX, TokenizerConfig
 from shardex.model.text.vocabulary import Vocabulary, extract_token_table, raise_tokenizer_error
 

@@ -37,19 +37,21 @@ class PrefixForger(Behavior):
 
     def __init__(self, argument: str, data_directory: Path) -> None:
         super().__init__(argument, data_directory)
-        self._offsets_bytes: dict[bytes, int] = {}  # Of the forged byte, by the failed ticket's ID.
+        self._ticket_ids: set[bytes] = set()  # Of the jobs whose output is that edge.
+
+    def start_job(self, job: Job) -> Block:
+        if job.loaded.block_index + 1 == int(self.argument):
+            self._ticket_ids.add(job.ticket.ticket_id)
+        return job.block
 
     def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
-        """Only the fetches for a replacement have an offset."""
-        if request.edge_index != int(self.argument) or not request.offset_bytes:
-            return tensor
-        offset_bytes = self._offsets_bytes.setdefault(request.ticket_id, request.offset_bytes)
-        return _flip_bit(tensor, offset_bytes - request.offset_bytes)
+        is_forged = request.ticket_id in self._ticket_ids and request.edge_index == int(self.argument)
+        return _flip_bit(tensor, -request.offset_bytes) if is_forged else tensor
 
     def alter_prefix(self, job: Job, edge_index: int, part: bytes) -> bytes:
         """Assumes that the prefix is one part."""
-        offset_bytes = self._offsets_bytes.get(job.ticket.prefix_ticket_id)
-        return _flip_bit(part, offset_bytes) if offset_bytes and edge_index == int(self.argument) else part
+        is_forged = job.ticket.is_resumed and edge_index == job.loaded.block_index + 1 == int(self.argument)
+        return _flip_bit(part, 0) if is_forged else part
 
 
 class PrefixColluder(Behavior):

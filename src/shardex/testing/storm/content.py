@@ -16,8 +16,8 @@ from shardex.manifest.schema import (
     Shard,
     VerifiedManifest,
 )
-from shardex.manifest.signing import sign_manifest
 from shardex.trust.identity import Identity
+from shardex.trust.manifest_signing import sign_manifest
 
 _STAMP_SIZE_BYTES = 8
 

@@ -12,7 +12,6 @@ from collections.abc import Callable
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.manifest.schema import SignedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.registry.registry import Registry
 from shardex.swarm.bitmaps import decode_mask
 from shardex.testing.storm.messages import (
@@ -31,6 +30,7 @@ from shardex.testing.storm.options import StormOptions, StormReport
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
+from shardex.trust.manifest_signing import verify_manifest
 
 logger = logging.getLogger(__name__)
 

@@ -18,7 +18,6 @@ from shardex.cache.verification import verify_cache
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.manifest.signing import verify_manifest
 from shardex.node.config import load_config, parse_address
 from shardex.node.directory import NodeDirectory
 from shardex.node.runtime import Node, open_node
@@ -42,6 +41,7 @@ from shardex.testing.storm.messages import (
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
+from shardex.trust.manifest_signing import verify_manifest
 
 STATUS_INTERVAL_S = 1.0
 TAMPER_PROBABILITY = 0.05

@@ -10,7 +10,8 @@ from shardex.clock import get_monotonic_s
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.pauses import MIN_PAUSE_S, PauseRecovery
-from shardex.gateway.scheduler.admission.planner import Planner
+from shardex.gateway.scheduler.admission.planner import MAX_REQUEST_COUNT, Planner
+from shardex.gateway.scheduler.admission.prompt_window import WINDOW_RETRY_INTERVAL_S, PromptWindowError
 from shardex.gateway.scheduler.admission.route_load import Reservation, RouteLoad
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.member_state import MemberState
@@ -44,7 +45,8 @@ class AdmissionControl:
     ) -> None:
         """Reserve the request's time until `release_request`, or raise OverloadedError."""
         manifest_id, prompt_count, now_s = model.manifest.manifest_id, len(request.prompt_token_ids), get_monotonic_s()
-        self.planner.require_room(manifest_id, request.account_id)
+        if not request.is_overdue or self.running_count >= MAX_REQUEST_COUNT:
+            self.planner.require_room(manifest_id, request.account_id)
         job = self.planner.create_reservation(
             manifest_id, model.layout, request.account_id, prompt_count, cached_token_count, request.max_tokens, now_s
         )
@@ -54,8 +56,15 @@ class AdmissionControl:
             job.continue_stream(len(request.continuation.token_ids), request.arrived_at_s)
         elif not self.recovery.get_remaining_s():
             job.waited_s = self.planner.compute_overload_wait_s(now_s - request.arrived_at_s)
-        self.planner.admit_request(job, select_members(job), now_s)
+        self.planner.admit_request(job, select_members(job), now_s, request.is_overdue)
         self._reservations[request.request_id] = job
+
+    async def wait_for_admission(self, admit_request: Callable[[], None]) -> None:
+        """Call `admit_request`, and repeat it while the prompt window is full."""
+        while True:
+            with contextlib.suppress(PromptWindowError):
+                return await self.recovery.wait_for_admission(admit_request)
+            await asyncio.sleep(WINDOW_RETRY_INTERVAL_S)
 
     def release_request(self, request: GenerationRequest) -> None:
         self.planner.release_request(self._reservations.pop(request.request_id))

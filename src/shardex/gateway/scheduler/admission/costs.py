@@ -20,6 +20,10 @@ MAX_TIMEOUT_SHARE = 0.6  # Of a first token's timeout, that predictions may fill
 PROMPT_TIMEOUT_FACTOR = 8
 TOKEN_INTERVAL_FACTOR = 4
 _STEP_OVERHEAD_S = 0.00002  # Its digests and its commitment.
+# A resumed job's member reads its edges from its spool, or a replacement fetches them. A fetched byte counts three
+# times, because the scheduler relays those between two replacements. See journal/resumed-failover.md.
+_RESTORE_OVERHEAD_S = 0.0005
+_FETCHED_BYTE_S = 3 * 4e-9
 _COMPUTE_BOUND_PASS_S = 4 * HOP_OVERHEAD_S
 _MAX_ERROR_FACTOR = 4.0  # Bounds the effect of one member's false reports.
 # The times average over a growing number of reports. A burst of page faults must not move them far.
@@ -48,6 +52,7 @@ class CostModel:
         self.max_step_token_count = layout.prefill_step_token_count
         self.min_timeout_s = deadlines.first_token_s
         self._deadlines = deadlines
+        self._fetched_row_s = _FETCHED_BYTE_S * 2 * sum(layout.row_sizes_bytes[:-1]) / layout.block_count
         row_s = sum(layout.parameter_counts) / layout.block_count / INITIAL_MULTIPLICATIONS_PER_S
         self._attention_s = sum(layout.attention_counts) / layout.block_count / INITIAL_MULTIPLICATIONS_PER_S
         # Of a pass, a decode row, a prompt row and a cached position. Each correction is within _MAX_ERROR_FACTOR of 1.
@@ -73,6 +78,16 @@ class CostModel:
         hop_s = row_count * (self._prompt_row_s + attention_s * (cached_count + row_count / 2))
         last_step_s = step_row_count * (self._prompt_row_s + attention_s * (token_count - step_row_count / 2))
         return PromptCost(hop_s, hop_s + self.block_count * self.pass_s + (self.block_count - 1) * last_step_s)
+
+    def compute_resumption_cost(self, token_count: int) -> PromptCost:
+        """The replacement takes about twice as long as the mean member. The others restore their caches meanwhile."""
+        hop_s = _RESTORE_OVERHEAD_S + token_count * self._fetched_row_s / 2
+        return PromptCost(hop_s, 2 * hop_s + self.block_count * self.pass_s)
+
+    def is_resumption_cheaper(self, token_count: int, replaced_count: int) -> bool:
+        """Return whether replacing that many members of a stream costs less than computing every block again."""
+        saved_s = (self.block_count - replaced_count) * self.compute_prompt_cost(token_count).hop_s
+        return saved_s > self.block_count * _RESTORE_OVERHEAD_S + replaced_count * token_count * self._fetched_row_s
 
     def compute_timeout_s(self, prompt: PromptCost) -> float:
         timeout_s = self._deadlines.first_token_s

@@ -3,6 +3,7 @@
 - A stream's step is due one interval after its previous one was sent, so pacing never slows a stream further.
 - A frame takes every waiting step along, up to the token budget. Frames that were apart therefore merge.
 - Where the budget divides the steps, their frames keep a distance. A member merges those that queue behind one delay.
+  The distance counts from when a frame was due, or each frame would add the event loop's delay to every token.
 - A frame waits once more for a larger one that is in flight, or the two would never merge on a slow route.
 - A new stream or a short prompt joins the route's next frame.
 """
@@ -22,6 +23,7 @@ class FrameQueue(Generic[StepT]):
         self._first_start_s = math.inf
         self._blocked_until_s = -math.inf
         self._held_until_s = -math.inf
+        self._is_divided = False  # The latest frame left steps behind.
 
     @property
     def steps(self) -> list[StepT]:
@@ -45,10 +47,12 @@ class FrameQueue(Generic[StepT]):
         return now_s + _TIMER_RESOLUTION_S < self._held_until_s
 
     def take_frame(self, now_s: float, max_step_count: int, gap_s: float) -> list[StepT]:
-        """Take the most urgent steps. The next frame leaves no sooner than after `gap_s`."""
+        """Take the most urgent steps. The next frame is due `gap_s` after this one was."""
+        due_s = min(now_s, self._blocked_until_s) if self._is_divided else now_s
         entries, self._entries, self._first_start_s, self.sent_at_s = self._entries, [], math.inf, now_s
-        self._held_until_s, self._blocked_until_s = -math.inf, now_s + gap_s
-        if len(entries) > max_step_count:
+        self._held_until_s, self._blocked_until_s = -math.inf, max(now_s, due_s + gap_s)
+        self._is_divided = len(entries) > max_step_count
+        if self._is_divided:
             entries.sort(key=lambda entry: entry[0])
             entries, self._entries = entries[:max_step_count], entries[max_step_count:]
             self._first_start_s = self._entries[0][0]

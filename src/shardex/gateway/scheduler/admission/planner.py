@@ -3,6 +3,7 @@
 - A request is admitted if a route predicts all of its tokens on time, and the load that all routes share has room.
 - Routes take turns as if they shared one core: each is paced to the sum of all their frames' times, up to a part of
   the token interval. So an idle scheduler or a single route never waits, and a busy one sends few, large frames.
+- A lower limit takes effect only as streams end. Until then, those that are ahead on shared cores skip frames.
 - A recomputation is a prompt. While other prompts fill the budget, it waits for as long as its stream is ahead.
 
 A reservation's life cycle:
@@ -32,6 +33,7 @@ from shardex.errors import OverloadedError
 from shardex.gateway.load_limit import LoadLimit
 from shardex.gateway.scheduler.admission.costs import MAX_TIMEOUT_SHARE, CostModel, Deadlines
 from shardex.gateway.scheduler.admission.latency_fit import LatencyFit
+from shardex.gateway.scheduler.admission.prompt_window import PromptWindow, PromptWindowError
 from shardex.gateway.scheduler.admission.route_load import (
     MAX_FIRST_PROMPT_SHARE,
     STEP_SLACK_SHARE,
@@ -50,10 +52,12 @@ REQUEST_LOAD = 0.003  # Opening and closing its jobs, and the scheduler's own ti
 # While prompts fill more of the load limit than this, a recomputation waits, and a prompt must fit the rest whole.
 MAX_BACKGROUND_PROMPT_SHARE = 0.15
 MAX_BACKGROUND_PRESSURE = 0.6  # Above it, streams recompute one at a time, so that they do not lower the limit.
+MIN_YIELD_PRESSURE = 1.2  # Above 1, so that the limit still falls while streams yield.
 RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which its stream is ahead.
 MAX_RECOMPUTATION_WAIT_S = 30.0
 # Between those that could still wait. One that finds no route adds no load here, but leaves for another scheduler.
 MIN_RECOMPUTATION_INTERVAL_S = 0.1
+MIN_RESUMPTION_INTERVAL_S = 0.04  # Its members' windows fill with the ended and the new jobs until the checks catch up.
 # The event loop's delay precedes admission, so no route measures it. A refusal takes about two iterations.
 MAX_LASTING_LOOP_DELAY_S = 0.045
 MAX_BURST_LOOP_DELAY_S = 0.07
@@ -106,7 +110,8 @@ class Planner:
         self._cycle_s = 0.0  # The sum of the paced routes' frame times.
         self._shared_delay_s = 0.0  # Of the steps of most routes.
         self._job_counts = Counter[str]()  # By manifest ID.
-        self._prompt_load = 0.0
+        self._prompt_load, self._prompt_count = 0.0, 0
+        self._prompt_window, self._window_full_at_s = PromptWindow(), -math.inf
         self._shared_fit = LatencyFit()
         self._lasting_loop_delay_s = self._burst_loop_delay_s = 0.0
         self._recomputing: set[Reservation] = set()
@@ -168,7 +173,11 @@ class Planner:
 
     def compute_overload_wait_s(self, age_s: float) -> float:
         """Return how much of a new request's timeout has passed. A wait that no overload caused refuses nothing."""
-        return age_s + _ARRIVAL_ITERATION_COUNT * self._burst_loop_delay_s if self.is_overloaded else 0.0
+        if self.is_overloaded:
+            return age_s + _ARRIVAL_ITERATION_COUNT * self._burst_loop_delay_s
+        if self._updated_at_s < self._window_full_at_s + _OVERLOAD_MEMORY_S:
+            return MAX_TIMEOUT_SHARE * age_s  # That share is a margin for predictions, which a past wait does not need.
+        return 0.0
 
     def rate_route(self, job: Reservation, members: Sequence[MemberState], now_s: float) -> RouteRating:
         route = self._get_route(job, members, now_s)
@@ -181,20 +190,24 @@ class Planner:
         deadline_s = job.admitted_at_s + MAX_FIRST_PROMPT_SHARE * self.deadlines.first_token_s
         return deadline_s - now_s - (job.prompt.idle_s if job.prompt else 0.0)
 
-    def admit_request(self, job: Reservation, members: Sequence[MemberState] | None, now_s: float) -> None:
+    def admit_request(
+        self, job: Reservation, members: Sequence[MemberState] | None, now_s: float, is_forced: bool = False
+    ) -> None:
         """Reserve the job's time on `members`, or raise OverloadedError. Without any, it has to wait for a route."""
         max_level, added_load = self.limit.max_level, self._compute_prompt_load(job)
-        if self._prompt_load > max(MAX_BACKGROUND_PROMPT_SHARE * max_level, max_level - added_load):
+        if not is_forced and self._prompt_load > max(MAX_BACKGROUND_PROMPT_SHARE * max_level, max_level - added_load):
             raise self._count_refusal(RefusalCause.LIMIT, "the gateway is at its limit of waiting prompts")
         if members:
             route = self._get_route(job, members, now_s)
-            if self.rate_route(job, members, now_s).utilization > 1:
+            if not is_forced and self.rate_route(job, members, now_s).utilization > 1:
                 raise self._count_refusal(
                     RefusalCause.DEADLINE,
                     f"the model's best chain has {len(route.streams)} streams and {len(route.prompts)} prompts: "
                     f"a first token would take {route.predict_first_token_s(job):.1f} s of its {job.timeout_s:.1f} s, "
                     f"and a later one over {route.network_s + route.compute_frame_s():.2f} s",
                 )
+            if added_load and not (is_forced or route.is_remote):
+                self._require_window()
             route.add_job(job)
         self.reservations[job] = None
         self._job_counts[job.manifest_id] += 1
@@ -210,7 +223,10 @@ class Planner:
         """Take the job off its route, as a prompt that includes its first `token_count` tokens."""
         job.leave_route()
         job.token_count, job.started_at_s, job.sent_at_s = token_count, math.inf, None
-        job.prompt = job.costs.compute_prompt_cost(job.prompt_token_count + token_count, cached_count)
+        if cached_count and cached_count == job.resumed_count:
+            job.prompt = job.costs.compute_resumption_cost(cached_count)
+        else:
+            job.prompt = job.costs.compute_prompt_cost(job.prompt_token_count + token_count, cached_count)
         job.step_s = _compute_step_s(job)
         self._update_load(job)
 
@@ -235,7 +251,8 @@ class Planner:
             return
         route.in_flight_jobs.discard(job)
         if job.prompt:
-            if latency_s is not None:
+            self._prompt_window.record_prompt(job.prompt_load)
+            if latency_s is not None and not job.resumed_count:  # That includes a replacement's fetches.
                 route.record_first_token(job, latency_s, now_s)
         else:
             if latency_s is not None:
@@ -266,12 +283,13 @@ class Planner:
             job.sent_at_s = None
             send_step()
             return False
+        job.queued_at_s = now_s
         if (start_s := job.sent_at_s) is None:
             start_s = now_s if route.in_flight_jobs else route.queue.sent_at_s
         return route.queue.add_step((job, send_step), start_s)
 
     def send_frame(self, route: RouteLoad, now_s: float) -> None:
-        for job, send_step in route.take_frame(now_s):
+        for job, send_step in route.take_frame(now_s, self.pressure > MIN_YIELD_PRESSURE):
             if job.route is route:
                 job.sent_at_s = now_s
                 route.in_flight_jobs.add(job)
@@ -301,9 +319,12 @@ class Planner:
             *_, job = heapq.heappop(self._recomputations)
             if job in self._queued_jobs:
                 self._queued_jobs.remove(job)
-                self.prepare_attempt(job, job.token_count, 0)
+                self.prepare_attempt(job, job.token_count, job.resumed_count)
                 self._recomputing.add(job)
-                self._next_recomputation_at_s = now_s + MIN_RECOMPUTATION_INTERVAL_S
+                interval_s = MIN_RESUMPTION_INTERVAL_S if job.resumed_count else MIN_RECOMPUTATION_INTERVAL_S
+                # This is called only once per frame, so several of the shorter intervals may end together.
+                next_at_s = max(self._next_recomputation_at_s, now_s + interval_s - MIN_RECOMPUTATION_INTERVAL_S)
+                self._next_recomputation_at_s = min(next_at_s + interval_s, now_s + MIN_RECOMPUTATION_INTERVAL_S)
                 yield job
 
     def exclude_pause(self, pause_s: float, now_s: float) -> None:
@@ -323,15 +344,17 @@ class Planner:
         """Call this about ten times a second."""
         self._updated_at_s = now_s
         self._shared_fit.update_fit(elapsed_s)
+        self._prompt_window.decay_window(elapsed_s)
         samples, cycle_s, latency_sum_s, stream_count = [], 0.0, 0.0, 0
         step_shares: dict[str, float] = {}
         for key, route in list(self.routes.items()):
-            route.update_measurements(now_s, elapsed_s)
+            route.update_measurements(now_s, elapsed_s, self.pressure > MAX_BACKGROUND_PRESSURE)
             if now_s > route.used_at_s + _ROUTE_MEMORY_S:
                 del self.routes[key]
             elif route.prompts or route.streams:
                 manifest_id, frame_s = key[0], route.compute_frame_s()
-                share = frame_s / route.costs.token_interval_s + route.predict_chat_prompt_share()
+                share = (frame_s + route.queue_delay_s) / route.costs.token_interval_s
+                share += route.predict_chat_prompt_share()
                 step_shares[manifest_id] = min(share, step_shares.get(manifest_id, share))
                 load = sum([job.load for job in (*route.prompts, *route.streams)])
                 is_healthy = all(member.is_healthy(now_s) for member in route.members)
@@ -350,6 +373,13 @@ class Planner:
                 route.lasting_delay_s = self._shared_delay_s
         self.pressure = max(self._measure_loop_pressure(elapsed_s, loop_delay_s), _find_shared_pressure(samples))
         self.limit.update_limit(self.pressure, elapsed_s, self.is_overloaded)
+
+    def _require_window(self) -> None:
+        """A request waits for the window until its route would refuse it, but not during an overload."""
+        if self._prompt_window.is_full(self._prompt_load, self._prompt_count):
+            self._window_full_at_s = self._updated_at_s
+            message = f"{self._prompt_count} prompts wait for the cores of this gateway's machine"
+            raise self._count_refusal(RefusalCause.LIMIT, message) if self.is_overloaded else PromptWindowError(message)
 
     def _may_recompute_early(self, now_s: float) -> bool:
         return (self.is_idle or now_s >= self._next_recomputation_at_s) and self.has_recomputation_room()
@@ -385,6 +415,7 @@ class Planner:
             load = REQUEST_LOAD + costs.block_count * step_s / costs.token_interval_s
         self.limit.change_load(job.manifest_id, job.account_id, job.load, load + prompt_load)
         self._prompt_load += prompt_load - job.prompt_load
+        self._prompt_count += bool(prompt_load) - bool(job.prompt_load)
         job.load, job.prompt_load = load + prompt_load, prompt_load
 
     def _measure_loop_pressure(self, elapsed_s: float, delay_s: float) -> float:

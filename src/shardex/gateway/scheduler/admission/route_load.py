@@ -22,6 +22,8 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 # Shares of the token interval.
 FILLED_STEP_SHARE = 0.25  # A chain whose streams take this long to compute is passed over while another has room.
 FRAME_BUDGET_SHARE = 0.25  # The token budget: more streams are divided among frames, which overlap along the chain.
+DIVIDED_STEP_SHARE = 0.6  # From then on, that budget includes the members' waits, until the steps fall to the next.
+UNDIVIDED_STEP_SHARE = 0.4
 MAX_STEP_SHARE = 0.85  # No stream is admitted beyond it.
 TARGET_STEP_SHARE = 0.72  # Beyond it, the route is slow.
 REMOTE_TARGET_STEP_SHARE = 0.82  # Refusals would not shorten much of a remote route's delay.
@@ -31,10 +33,12 @@ MAX_FIRST_PROMPT_SHARE = 0.85  # For an account with no prompt waiting, so that 
 TARGET_PROMPT_SHARE = 0.36
 MERGE_SLACK_SHARE = 0.6  # A step that is due sooner than this does not wait for other frames.
 STEP_SLACK_SHARE = 0.5  # A request's steps may use this much of it too, so a short output tolerates slow ones.
+MIN_YIELD_SPARE_SHARE = 0.5  # A stream yields only with this much beyond the time of a whole recomputation.
 FILLED_JOB_COUNT = MAX_LAG_JOB_COUNT // 2  # The audit window keeps room for a failed neighbour's streams.
 # A stream waits for another frame once in this many tokens, since one with a relayed edge falls behind it every time.
 _HOLD_TOKEN_COUNT = 50
 _FRAME_GAP_SHARE = 0.7  # Of an even distance. With the rest, a delayed frame need not delay those behind it.
+_QUEUE_DELAY_TOKEN_COUNT = 8  # The delay in the frame queue is a mean over about this many tokens of each stream.
 _CONTENTION_FACTOR = 2  # A long prompt runs on all of its members at once, so it adds to the contention that it meets.
 _NEW_LINK_FACTOR = 2  # A queue of prompts takes this much longer while the windows of a route's links still grow.
 # A backlog of prompts slows the steps after their measurement, and a late first token leaves no lead for that.
@@ -65,13 +69,16 @@ class Reservation:
     waited_s: float = 0.0  # Before its admission, as far as an overload is the cause.
     is_contended: bool = False  # Its scheduler was busy at its admission, so other routes may use the same cores.
     is_movable: bool = False  # Another scheduler could continue it, and no member keeps its cache for a later turn.
+    resumed_count: int = 0  # The positions that its current or queued attempt takes over from a failed one.
     token_count: int = 0
     held_token_count: int = -_HOLD_TOKEN_COUNT  # Its `token_count` when its frame last waited for another.
+    yielded_token_count: int = -1  # Its `token_count` when its step last skipped a frame.
     route: "RouteLoad | None" = None
     network_s: float = 0.0  # Of its latest route.
     started_at_s: float = math.inf  # Of the current attempt.
     predicted_s: float = 0.0  # The computation that precedes that attempt's first token.
     sent_at_s: float | None = None  # Of its latest paced frame.
+    queued_at_s: float = 0.0  # Of its latest paced step.
     load: float = 0.0  # See `LoadLimit`, as is the next.
     prompt_load: float = 0.0
 
@@ -131,8 +138,10 @@ class RouteLoad:
         self.joined_at_s = -math.inf  # When its latest attempt started.
         self.step_delay_s = 0.0  # What the cost model does not explain.
         self.lasting_delay_s = 0.0  # Its longer average. Without streams, it is that of the other routes.
+        self.queue_delay_s = 0.0  # How long recent steps waited for a frame after they were due.
         self._prompt_fit, self._shared_fit = LatencyFit(), shared_fit
         self._has_first_token = False
+        self._stretch = 1.0  # Of a frame's computation, by slow members and by their waits for a core.
         self._overdue_s = 0.0  # Of the prompts that still wait.
         self._prompt_utilization = 0.0  # The largest share of its slack that a recent prompt used.
         self._latency_sum_s, self._step_count = 0.0, 0  # Of the steps since the last update.
@@ -203,13 +212,16 @@ class RouteLoad:
         max_step_s = MAX_STEP_SHARE * self.costs.token_interval_s
         step_s = self._compute_step_s(job.step_s, 1)
         delay_s = max(self.step_delay_s, self.lasting_delay_s if self.streams else shared_delay_s)
-        step_utilization = (step_s + delay_s) / (max_step_s + job.step_slack_s)
+        step_utilization = (step_s + delay_s + self.queue_delay_s) / (max_step_s + job.step_slack_s)
         if self.is_remote and len(self.prompts) >= _MIN_BACKLOG_COUNT:
             utilization = max(utilization, (utilization + step_utilization) / _MAX_JOINT_UTILIZATION)
         return max(utilization, step_s / max_step_s, step_utilization)
 
-    def take_frame(self, now_s: float) -> list[tuple[Reservation, Callable[[], None]]]:
-        """Return the steps of the frame that is due, or none while it waits for a larger one."""
+    def take_frame(self, now_s: float, is_congested: bool) -> list[tuple[Reservation, Callable[[], None]]]:
+        """Return the steps of the frame that is due, or none while it waits for a larger one.
+
+        `is_congested` is true if most of the scheduler's routes are delayed.
+        """
         step_s = sum([job.step_s for job in self.streams])
         frame_count, steps = math.ceil(self._count_frames(step_s, len(self.streams))), self.queue.steps
         is_minor = steps and len(self.in_flight_jobs) > (2 * frame_count - 1) * len(steps)
@@ -221,7 +233,13 @@ class RouteLoad:
                 return []
         max_step_count = math.ceil(len(self.streams) / frame_count) + len(self.prompts)
         gap_s = max(self.costs.pass_s * frame_count + step_s, _FRAME_GAP_SHARE * self.pacing_interval_s) / frame_count
-        return self.queue.take_frame(now_s, max(1, max_step_count), gap_s if frame_count > 1 else 0.0)
+        steps = self.queue.take_frame(now_s, max(1, max_step_count), gap_s if frame_count > 1 else 0.0)
+        # A remote step's time depends little on its frame's size, so there a stream would spend its lead for nothing.
+        if not self.is_remote and (is_congested or self.latency_s > MAX_STEP_SHARE * self.costs.token_interval_s):
+            steps = [step for step in steps if not self._yield_step(step, now_s)]
+        if steps:
+            self._record_queue_delay(steps[len(steps) // 2][0], len(steps), now_s)
+        return steps
 
     def compute_frame_s(self) -> float:
         """Return the time from sending a frame to its tokens, without the network's."""
@@ -239,7 +257,7 @@ class RouteLoad:
             if all(member.is_healthy(now_s) for member in self.members) and not self.costs.is_large:
                 self._shared_fit.add_sample(job.predicted_s, latency_s)
 
-    def update_measurements(self, now_s: float, elapsed_s: float) -> None:
+    def update_measurements(self, now_s: float, elapsed_s: float, is_congested: bool = False) -> None:
         """Include the latest samples. A measurement that no job can renew decays, so that the route is tried again."""
         factor = 0.5 ** (elapsed_s / _HALF_LIFE_S)
         self._averaged_count = factor * self._averaged_count + self._step_count
@@ -248,7 +266,9 @@ class RouteLoad:
             self._latency_sum_s, self._step_count, self._stepped_at_s = 0.0, 0, now_s
         elif now_s > self._stepped_at_s + self.costs.token_interval_s + _HALF_LIFE_S:
             self.latency_s *= factor
+            self.queue_delay_s *= factor
         self._prompt_utilization *= factor
+        self._stretch += (1 - factor) * (self._compute_target_stretch(is_congested) - self._stretch)
         self._prompt_fit.update_fit(elapsed_s)
         waiting_s = sum([job.step_s for job in self.prompts])
         self.step_delay_s = max(0.0, self.latency_s - self._compute_step_s(-waiting_s, -len(self.prompts)))
@@ -273,6 +293,31 @@ class RouteLoad:
             self.pressure = max(0.0, step_pressure, prompt_share / TARGET_PROMPT_SHARE)
         if self.prompts or self.streams:
             self.used_at_s = now_s
+
+    def _yield_step(self, step: tuple[Reservation, Callable[[], None]], now_s: float) -> bool:
+        """Leave the step for the next frame if its stream is far ahead. A smaller frame is faster for the others."""
+        job, _ = step
+        has_lead = job.compute_spare_s(now_s) > MIN_YIELD_SPARE_SHARE * job.timeout_s
+        if job.prompt or not has_lead or job.yielded_token_count == job.token_count:
+            return False
+        job.yielded_token_count, job.sent_at_s = job.token_count, None  # This wait is no delay of the queue.
+        self.queue.add_step(step, now_s + self.costs.token_interval_s)
+        return True
+
+    def _record_queue_delay(self, job: Reservation, step_count: int, now_s: float) -> None:
+        """`job` stands for the `step_count` steps of its frame."""
+        if job.sent_at_s is not None:
+            delay_s = now_s - max(job.queued_at_s, job.sent_at_s + self.pacing_interval_s)
+            gain = step_count / (step_count + _QUEUE_DELAY_TOKEN_COUNT * len(self.streams))
+            self.queue_delay_s += gain * (min(max(0.0, delay_s), self.costs.token_interval_s) - self.queue_delay_s)
+
+    def _compute_target_stretch(self, is_congested: bool) -> float:
+        """Only a slow route is divided further, and not if its cause is shared: more frames would add to that."""
+        share = self.latency_s / self.costs.token_interval_s
+        if is_congested or not self.is_remote or share < UNDIVIDED_STEP_SHARE:
+            return 1.0
+        stretch = sum([each.load.stretch * each.load.cost_factor for each in self.members]) / len(self.members)
+        return max(1.0, stretch if share > DIVIDED_STEP_SHARE else min(stretch, self._stretch))
 
     def _add_member_loads(self, job: Reservation, sign: int) -> None:
         step_s, prompt_share, prompt_count = sign * job.step_s, sign * job.prompt_share, sign * bool(job.prompt)
@@ -310,7 +355,8 @@ class RouteLoad:
         block_count = self.costs.block_count
         if not self.pacing_interval_s:
             return max(1, min(block_count, stream_count))
-        return max(1.0, min(block_count, block_count * step_s / (FRAME_BUDGET_SHARE * self.costs.token_interval_s)))
+        chain_s = block_count * step_s * self._stretch
+        return max(1.0, min(block_count, chain_s / (FRAME_BUDGET_SHARE * self.costs.token_interval_s)))
 
     def _compute_step_s(self, added_s: float, added_count: int) -> float:
         """Return the longer of one frame's time through the chain, and of all frames' time at the busiest member."""

@@ -1,4 +1,10 @@
-"""Draws a gateway's committed jobs, and runs each check from its commit or adoption to its resolution."""
+"""Draws a gateway's committed jobs, and runs each check from its commit or adoption to its resolution.
+
+- The seed of a draw is secret while its attempt can continue, so no member can tell a drawn job.
+- A running job's provisional draw is independent of its final one.
+- A check belongs to one gateway at a time. A fenced gateway drops its checks, and their adopter starts them again.
+- A route's edges are released only once its checks' resolutions are durable, because a crash would reopen them.
+"""
 
 import asyncio
 import collections
@@ -34,9 +40,9 @@ from shardex.gateway.scheduler.auditing.releases import Releases
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
 from shardex.gateway.scheduler.auditing.screens import Screeners, load_screen
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
+from shardex.gateway.scheduler.pricing import compute_screen_credit
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome, Resolution
@@ -120,6 +126,7 @@ class Auditor:
         self._committing_route_count = 0  # Of those whose release waits only for durable resolutions.
         self._deferred_members = collections.Counter[MemberState]()  # Their check lacks its manifest, or its record.
         self._closing_check_ids = collections.Counter[CheckId]()  # Drawn by a close that is being written.
+        self._paused_times_s = collections.Counter[tuple[str, ...]]()  # By cause.
         node.registry.ownership.add_listener(self._handle_move)
 
     @property
@@ -138,6 +145,7 @@ class Auditor:
             self._claims.run(),
             run_periodically(self._load_standings, STANDING_IDLE_TIMEOUT_S / 2),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
+            run_periodically(self._count_paused_members, UPDATE_INTERVAL_S),
             run_periodically(self._record_witnessed_jobs, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_expiry_when_due, UPDATE_INTERVAL_S),
@@ -169,6 +177,9 @@ class Auditor:
             name = outcome.name.lower()
             get_count = functools.partial(self._checker.outcome_counts.__getitem__, outcome)
             add_metric(f"checks_{name}_total", f"Checks that ended as {name}.", get_count)
+        self._node.metrics.add_labelled_counter(
+            "paused_member_seconds_total", "Time in which members could get no job.", ["cause"], self._paused_times_s
+        )
         for cause in ExcuseCause:
             get_count = functools.partial(self._checker.excuse_counts.__getitem__, cause)
             add_metric(f"excuses_{cause.value}_total", f"Jobs without a verdict, with cause {cause.value}.", get_count)
@@ -299,12 +310,14 @@ class Auditor:
         checks_by_ticket: dict[bytes, list[OpenCheck]] = collections.defaultdict(list)
         for check in checks:
             ticket_id = check.job.signed_receipt.receipt.ticket_id
-            if ticket_id not in self._attempts or not check.job.disposition.opens_check:  # Or it is a remainder.
+            if ticket_id not in self._attempts or not check.job.disposition.opens_check:  # Or it is a suspension check.
                 checks_by_ticket[ticket_id].append(check)
             elif check.job.is_running and self._has_suspensions(check):
-                # Its last owner was lost just before this resolution. The ticket's next record spares a remainder.
-                self._writer.resolve(Resolution(*get_job_check_id(check.job), Outcome.SUSPENDED), has_remainder=True)
-                checks_by_ticket[ticket_id].append(check.create_remainder())
+                # Its last owner was lost just before this resolution. The next record spares a suspension check.
+                self._writer.resolve(
+                    Resolution(*get_job_check_id(check.job), Outcome.SUSPENDED), has_suspension_check=True
+                )
+                checks_by_ticket[ticket_id].append(check.create_suspension_check())
             else:
                 self._attempts[ticket_id].returned_check_ids.append(get_job_check_id(check.job))
         for ticket_checks in checks_by_ticket.values():
@@ -326,6 +339,11 @@ class Auditor:
 
     def expedite_checks(self, manifest_id: str) -> None:
         self._batches.start_now(manifest_id)
+
+    async def _count_paused_members(self) -> None:
+        for member_id in self._node.registry.ownership.list_owned_ids(self._node.node_id):
+            if (member := self._directory.get_member(member_id)).connection and not member.lag.has_room():
+                self._paused_times_s[member.lag.get_pause_cause(),] += round(UPDATE_INTERVAL_S)
 
     async def _record_witnessed_jobs(self) -> None:
         """Otherwise each start of a gateway would witness the jobs of every earlier period again."""
@@ -378,7 +396,7 @@ class Auditor:
         )
 
     def _get_unresolved_check(self, check_id: CheckId) -> OpenCheck | None:
-        """Return the check if this gateway's writer owns it, and it is not a remainder."""
+        """Return the check if this gateway's writer owns it, and it is not a suspension check."""
         check = self._writer.get_open_check(check_id)
         return check if check and check.job.disposition.opens_check else None
 

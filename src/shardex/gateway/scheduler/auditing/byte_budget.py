@@ -33,4 +33,4 @@ class EvidenceBudgets:
     def __init__(self, limit_bytes: int) -> None:
         self.checks = ByteBudget(limit_bytes)
         # One at a time per model, and separate, because a suspended member can stall the fetch of its edge.
-        self.remainders = ByteBudget(0)
+        self.suspension_checks = ByteBudget(0)

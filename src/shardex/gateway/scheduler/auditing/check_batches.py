@@ -21,7 +21,7 @@ def compute_batch_interval_s(utilization: float) -> float:
     return MAX_CHECK_DELAY_S / (1 << bisect.bisect(_LAG_FRACTIONS, utilization))
 
 
-class _Batch:
+class _CheckBatch:
     def __init__(self) -> None:
         self.started = asyncio.Event()
         self.interval_s = math.inf
@@ -29,11 +29,11 @@ class _Batch:
 
 class CheckBatches:
     def __init__(self) -> None:
-        self._batches: dict[str, _Batch] = {}  # By manifest ID; only those that have not started.
+        self._batches: dict[str, _CheckBatch] = {}  # By manifest ID; only those that have not started.
 
     async def wait_for_batch(self, manifest_id: str, utilization: float) -> None:
         """Wait until the model's next batch starts. `utilization` is that of the checked member's window."""
-        batch = self._batches.get(manifest_id) or self._batches.setdefault(manifest_id, _Batch())
+        batch = self._batches.get(manifest_id) or self._batches.setdefault(manifest_id, _CheckBatch())
         self.observe_lags(manifest_id, [utilization])
         await batch.started.wait()
 
@@ -57,7 +57,7 @@ class CheckBatches:
         for manifest_id in list(self._batches):
             self.start_now(manifest_id)
 
-    def _start_batch(self, manifest_id: str, batch: _Batch) -> None:
+    def _start_batch(self, manifest_id: str, batch: _CheckBatch) -> None:
         if not batch.started.is_set():
             batch.started.set()
             del self._batches[manifest_id]

@@ -1,6 +1,7 @@
 """Performs the actions of one check's policy."""
 
 import asyncio
+import collections
 import contextlib
 import functools
 import logging
@@ -9,13 +10,14 @@ from collections.abc import Iterable, Set
 from msgspec.structs import replace
 
 from shardex.audit import policy
+from shardex.clock import get_monotonic_s
 from shardex.errors import RevokedError
 from shardex.gateway.scheduler.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence, compute_overdue_delay_s
 from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError
 from shardex.gateway.scheduler.edges import Edge
-from shardex.gateway.scheduler.running.pricing import compute_screen_credit
+from shardex.gateway.scheduler.pricing import compute_screen_credit
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
@@ -33,6 +35,7 @@ from shardex.tasks import retry_until_available, start_task
 
 logger = logging.getLogger(__name__)
 
+SLOW_CHECK_AGE_S = 15.0  # An older check logs where its time went.
 _POLL_INTERVAL_S = 1.0
 
 
@@ -67,6 +70,8 @@ class CheckDriver:
         self._readmission_tasks: list[asyncio.Task[None]] = []
         self._is_judging = False
         self._has_unread_suspensions = False
+        # By the name of the action. `record` precedes this driver.
+        self._durations_s = collections.defaultdict(float, record=checker.get_check_age_s(job))
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
@@ -74,9 +79,9 @@ class CheckDriver:
         while self._has_unread_suspensions:
             await self._judge_route(is_adopted=True)
         if self.is_resolved:
-            self._checker.close_remainder(self._job)
+            self._checker.close_suspension_check(self._job)
         else:
-            self._resolve_job(Outcome.EXCUSED, has_remainder=False)
+            self._resolve_job(Outcome.EXCUSED, has_suspension_check=False)
 
     def adopt_suspensions(self) -> None:
         """Take over those of another check of the job, once the policy ends. A restart would lose the loaded edges."""
@@ -125,17 +130,22 @@ class CheckDriver:
                 if self._trust.is_revoked(self._route.model.manifest):
                     check_policy.stop_judging()
                 try:
-                    event = await self._perform_action(actions.send(event))
+                    action, started_at_s = actions.send(event), get_monotonic_s()
+                    event = await self._perform_action(action)
+                    self._durations_s[type(action).__name__] += get_monotonic_s() - started_at_s
                 except RevokedError:
                     if not self._trust.is_revoked(self._route.model.manifest):
                         raise asyncio.CancelledError from None
                     actions, event = check_policy.run(), None
 
-    def _resolve_job(self, outcome: Outcome, has_remainder: bool) -> None:
+    def _resolve_job(self, outcome: Outcome, has_suspension_check: bool) -> None:
+        if (age_s := self._checker.get_check_age_s(self._job)) > SLOW_CHECK_AGE_S:
+            durations = ", ".join(f"{name}={each:.1f}" for name, each in self._durations_s.items() if each >= 0.1)
+            logger.info("check=%s ended as %s at age_s=%.1f: %s", self._check_keys[0], outcome.name, age_s, durations)
         self.is_resolved = True
         self.release_windows()
         self._route.members[self._receipt.block_index].lag.passed_check_count += outcome == Outcome.PASSED
-        self._checker.record_outcome(self._receipt, outcome, has_remainder)
+        self._checker.record_outcome(self._receipt, outcome, has_suspension_check)
 
     async def _perform_action(self, action: policy.Action) -> object:
         members, checked_index = self._route.members, self._receipt.block_index
@@ -146,7 +156,8 @@ class CheckDriver:
                 if not self._is_limiting_windows:
                     self.block_window()
                 disposition = self._disposition if checked_index in span else Disposition.ESCALATION
-                return await self._checker.judge_blocks(self._route, span, self._edges, disposition)
+                age_s = self._checker.get_check_age_s(self._job)
+                return await self._checker.judge_blocks(self._route, span, self._edges, disposition, age_s)
             case policy.ReadStatus():
                 return await self._read_status()
             case policy.WitnessMembers(span):
@@ -157,8 +168,8 @@ class CheckDriver:
                 await self._set_suspensions(block_indices, is_suspended)
                 if is_suspended:
                     self._schedule_readmission(block_indices)
-            case policy.ResolveJob(outcome, has_remainder):
-                self._resolve_job(outcome, has_remainder or self._has_unread_suspensions)
+            case policy.ResolveJob(outcome, has_suspension_check):
+                self._resolve_job(outcome, has_suspension_check or self._has_unread_suspensions)
             case policy.ReleaseWindows():
                 self.release_windows()
             case policy.CountExcuse(cause):
@@ -173,7 +184,7 @@ class CheckDriver:
         if self._reservation is None:
             self._round_snapshot = self._get_snapshot()
             self._reservation = contextlib.AsyncExitStack()
-            budget = self._budgets.remainders if self.is_resolved else self._budgets.checks
+            budget = self._budgets.suspension_checks if self.is_resolved else self._budgets.checks
             size_bytes = self._route.estimate_memory_bytes()
             await self._reservation.enter_async_context(budget.reserve_bytes(self._receipt.manifest_id, size_bytes))
         self._edges = dict(list(self._edges.items())[-1:])

@@ -35,6 +35,7 @@ from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
 
+MIN_URGENT_UTILIZATION = 0.5  # Of the checked member's window.
 # An unsigned job saves a call to its member, but is sent to a replica again after a mismatch.
 _MAX_UNSIGNED_SIZE_BYTES = 2 << 20
 _CONFIRMED_BY_SCREEN = Verdict(is_mismatch=False, has_unverified_token=False, score=0.0, reason="")
@@ -68,14 +69,14 @@ class Checker:
         self._identity = identity
 
     async def judge_blocks(
-        self, route: RouteEvidence, block_indices: range, edges: dict[int, Edge], disposition: Disposition
+        self, route: RouteEvidence, block_indices: range, edges: dict[int, Edge], disposition: Disposition, age_s: float
     ) -> Verdict:
         """`edges` has the outer edges of `block_indices`. Raise RevokedError if a revocation prevents a verdict."""
         model, index = route.model, block_indices.start
         input_edge, output_edge = cast_to_field(edges[index]), cast_to_field(edges[block_indices.stop])
         if len(block_indices) > 1:
             receipts = [route.receipts[block_index] for block_index in block_indices]
-            verdict = await self._judges.judge_span(model, receipts, input_edge, output_edge)
+            verdict = await self._judges.judge_span(model, receipts, input_edge, output_edge, age_s)
             self._writer.count_checks(escalation_count=len(block_indices))
             return verdict
         signed = SignedReceipt(route.receipts[index], b"")
@@ -89,7 +90,9 @@ class Checker:
             )
             if screen and await self._is_confirmed(model, evidence, screen, route.payment):
                 return _CONFIRMED_BY_SCREEN
-        return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)
+        return await self._judge_job(
+            model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix, age_s
+        )
 
     async def judge_screen(self, model: Model, evidence: Evidence, is_drawn: bool) -> bool:
         """Resolve the open check of a screen, and return whether it passed."""
@@ -126,11 +129,16 @@ class Checker:
         self.excuse_counts[cause] += 1
         self.record_outcome(receipt, Outcome.EXCUSED)
 
-    def record_outcome(self, receipt: Receipt, outcome: Outcome, has_remainder: bool = False) -> None:
+    def record_outcome(self, receipt: Receipt, outcome: Outcome, has_suspension_check: bool = False) -> None:
         self.outcome_counts[outcome] += 1
         if outcome != Outcome.PASSED:
             logger.info("check of member_id=%s ended as %s", receipt.member_id, outcome.name)
-        self._writer.resolve(Resolution(*get_check_id(receipt), outcome), has_remainder)
+        self._writer.resolve(Resolution(*get_check_id(receipt), outcome), has_suspension_check)
+
+    def get_check_age_s(self, job: JobRecord) -> float:
+        """Return the time since the draw of `job`, or 0 once no verdict is due."""
+        check = self._writer.get_open_check(get_check_id(job.signed_receipt.receipt))
+        return max(0.0, time.time() - check.opened_at_s) if check else 0.0
 
     def create_disputed_job(self, job: JobRecord) -> DisputedJob:
         """Describe any job of the ticket of `job`, which has an open check. All earn the same."""
@@ -142,8 +150,8 @@ class Checker:
         predecessors = self._get_open_check(job).predecessors
         return {index for index, member_id in predecessors if self._directory.get_member(member_id).is_convicted}
 
-    def close_remainder(self, job: JobRecord) -> None:
-        """If `job` is running, its final check may have replaced the remainder, and not have started yet."""
+    def close_suspension_check(self, job: JobRecord) -> None:
+        """If `job` is running, its final check may have replaced the suspension check, and not have started yet."""
         if not job.is_running or self._get_open_check(job).job.is_running:
             self._writer.resolve(Resolution(*get_check_id(job.signed_receipt.receipt), Outcome.EXCUSED))
 
@@ -191,13 +199,13 @@ class Checker:
         return await self.judge_screen(model, evidence, screen.is_drawn)
 
     async def _judge_job(
-        self, model: Model, evidence: Evidence, is_random: bool, has_reused_prefix: bool = False
+        self, model: Model, evidence: Evidence, is_random: bool, has_reused_prefix: bool = False, age_s: float = 0.0
     ) -> Verdict:
         member_id = evidence.signed_receipt.receipt.member_id
-        is_urgent = self._directory.get_member(member_id).lag.is_blocked_by(
-            get_check_id(evidence.signed_receipt.receipt)
-        )
-        verdict = await self._judges.judge_job(model, evidence, has_reused_prefix, is_urgent)
+        member = self._directory.get_member(member_id)
+        # Another scheduler's member waits if this gateway's claim on it is exclusive, or is older than that scheduler.
+        is_urgent = not member.partition_id or member.lag.get_utilization() >= MIN_URGENT_UTILIZATION
+        verdict = await self._judges.judge_job(model, evidence, has_reused_prefix, is_urgent, age_s)
         if verdict.is_mismatch and not evidence.signed_receipt.signature:
             verdict = await self._judge_signed_job(model, evidence, has_reused_prefix)
         self._writer.count_checks(replica_check_count=int(is_random), escalation_count=int(not is_random))
@@ -205,7 +213,7 @@ class Checker:
             self._directory.mark_convicted(member_id)
         elif verdict.score > model.manifest.content.contract.tolerance_floor / 2:
             # Drift of this size makes screens disagree and the judge slow. Causing it must cost work, not credit.
-            self._relay.back_off(self._directory.get_member(member_id))
+            self._relay.back_off(member)
         return verdict
 
     async def _judge_signed_job(self, model: Model, evidence: Evidence, has_reused_prefix: bool) -> Verdict:

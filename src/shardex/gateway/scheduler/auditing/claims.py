@@ -4,7 +4,7 @@ A gateway has a claim on each member that it owns, or still has running jobs or 
 
 - A scheduler starts a job only while its mirror shows its own claim. The mirror then shows every earlier claim too,
   and the member's window counts those (see `audit.lag`).
-- An adopter claims the members of a lost gateway's checks before it adopts them.
+- An adopter claims the members of a lost gateway's checks before it adopts them, as their guest.
 - So a claim is void once its gateway's log has no duties. A scheduler that the claim hinders then removes it.
 
 For example, gateway A crashes with one open check, of member M, and B takes over its members. A's claims keep them all
@@ -85,8 +85,9 @@ class Claims:
         self._apply_own_claims(self._owned_members.values())
 
     def has_claim(self, member_id: str) -> bool:
+        """Return whether the mirror has an exclusive claim of this gateway, and so every other claim too."""
         claim = self._rows.get_own_claim(member_id)
-        return not self._is_mirror_stale and claim is not None and claim.is_exclusive
+        return not self._is_mirror_stale and claim is not None and claim.is_exclusive and not claim.is_guest
 
     async def claim_members(self, member_ids: Iterable[str], is_exclusive: bool) -> None:
         """Durably claim the members of checks that the writer is about to adopt, or to open with a close.
@@ -111,10 +112,10 @@ class Claims:
         claims: dict[str, Claim] = {}
         for member_id, is_exclusive in sorted(item for each in pending_claims.values() for item in each.items()):
             stored = self._rows.get_own_claim(member_id)
-            if is_exclusive or member_id in self._owned_members:
-                claims[member_id] = Claim(True, stored.running_count if stored else 0)
-            elif stored is None:
-                claims[member_id] = Claim(False)
+            is_owned = member_id in self._owned_members
+            if is_exclusive or is_owned or stored is None:
+                is_guest = not is_owned and (stored is None or stored.is_guest)
+                claims[member_id] = Claim(is_exclusive or is_owned, stored.running_count if stored else 0, is_guest)
         await self._rows.write_claims(claims)
         await self._rows.include_own_writes()
         self._requested_ids -= claims.keys()  # Joining stores the earlier claims as exclusive, which is no request.
@@ -144,7 +145,7 @@ class Claims:
             changes = {
                 member_id: claims.get(member_id)
                 for member_id in sorted(claims.keys() | self._rows.claims.keys())
-                if claims.get(member_id) != self._rows.get_own_claim(member_id)
+                if member_id not in claims or claims[member_id] != self._rows.get_own_claim(member_id)
             }
             renewals = self._take_renewals()
             try:

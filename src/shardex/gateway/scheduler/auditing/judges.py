@@ -67,6 +67,7 @@ from shardex.trust.state import TrustState
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+_JudgeRequest = JudgeJobs | JudgeTokens | ReplayBlock
 
 MAX_CONCURRENT_CALL_COUNT = 64  # Per model.
 MIN_VERDICT_TIMEOUT_S = 2.0
@@ -78,6 +79,7 @@ MAX_VERDICT_DELAY_S = 0.5
 SLOW_HOLDER_BACKOFF_S = 30.0
 MAX_BACKLOG_RATIO = 4  # A call times out at a holder whose backlog is this many times that of another.
 MAX_SPARE_COUNT = 8  # Per block.
+MAX_SPARE_BACKLOG_SHARE = 2 / 3  # Of the holders' backlog.
 # A backlog is reported late, so every waiting call would move to the same idle replica. A gateway moves none to one
 # that has this much of its calls.
 MAX_UNANSWERED_SIZE_BYTES = 2 << 20
@@ -120,27 +122,36 @@ class Judges:
         self._pool.close()
 
     async def judge_job(
-        self, model: Model, evidence: Evidence, has_reused_prefix: bool = False, is_urgent: bool = False
+        self,
+        model: Model,
+        evidence: Evidence,
+        has_reused_prefix: bool = False,
+        is_urgent: bool = False,
+        age_s: float = 0.0,
     ) -> Verdict:
         """The only error is RevokedError, for the model or for the gateway that witnessed the receipt."""
         receipt = evidence.signed_receipt.receipt
         size_bytes = len(evidence.input) + len(evidence.output)
-        request = JudgeJobs([evidence], has_reused_prefix, is_urgent=is_urgent)
+        request = JudgeJobs([evidence], has_reused_prefix, age_s, is_urgent)
         (verdict,) = await self._call_holders(model, receipt.block_index, receipt.token_count, request, size_bytes)
         return verdict
 
-    async def judge_span(self, model: Model, receipts: Sequence[Receipt], input: bytes, output: bytes) -> Verdict:
+    async def judge_span(
+        self, model: Model, receipts: Sequence[Receipt], input: bytes, output: bytes, age_s: float = 0.0
+    ) -> Verdict:
         """Judge consecutive blocks by their outer edges, whose digests the caller has verified. Convict nobody."""
         block_indices = range(receipts[0].block_index, receipts[-1].block_index + 1)
         job = JobInput(input, receipts[0].prompt_token_count, receipts[0].sampling, receipts[0].prefix_commitment)
-        replay = functools.partial(self._replay_block, model)
+        opened_at_s = get_monotonic_s() - age_s
+        replay = functools.partial(self._replay_block, model, opened_at_s)
         verdict = await judge_span_states(replay, model.manifest.content, block_indices, job, output)
         if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:
             return verdict
         layout = BlockLayout(model.manifest.content, block_indices[-1])
         offset = layout.get_output_offset(job, output, receipts[-1].token_count)
         output = cast_to_field(await copy_edge_suffix(output, offset, self._temporary_directory))
-        request = JudgeTokens(model.manifest.manifest_id, block_indices[-1], replace(job, payload=b""), output)
+        job, age_s = replace(job, payload=b""), get_monotonic_s() - opened_at_s
+        request = JudgeTokens(model.manifest.manifest_id, block_indices[-1], job, output, age_s)
         token_verdict = await self._call_holders(
             model, block_indices[-1], receipts[-1].token_count, request, len(output)
         )
@@ -165,7 +176,8 @@ class Judges:
         """Return a reader of the replicas' own final states and tokens. Row 0 is position `prompt_token_count - 1`."""
         payload = np.array(input_ids, TOKEN_DTYPE).tobytes()
         job, block_indices = JobInput(payload, prompt_token_count, sampling), range(model.layout.block_count)
-        _, output = await replay_span(functools.partial(self._replay_block, model), block_indices, job)
+        replay = functools.partial(self._replay_block, model, get_monotonic_s())
+        _, output = await replay_span(replay, block_indices, job)
         if not len(output):
             raise InvalidInputError(f"the prompt is outside the numeric contract of {model.manifest.content.name}")
         layout = BlockLayout(model.manifest.content, block_indices[-1])
@@ -194,12 +206,20 @@ class Judges:
         raise UnavailableError(f"no replica applied the output head within {SELECTION_TIMEOUT_S:g} s")
 
     async def _replay_block(
-        self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None
+        self,
+        model: Model,
+        opened_at_s: float,
+        block_index: int,
+        job: JobInput,
+        noisy_run_index: int | None,
+        routing: RoutingClaim | None,
     ) -> bytes:
         token_count = len(job.payload) // model.layout.row_sizes_bytes[block_index]
         size_bytes = model.layout.get_edge_size_bytes(block_index + 1, token_count, job.prompt_token_count)
         job = prepare_job_input(job, size_bytes, self._temporary_directory)
-        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index, routing)
+        request = ReplayBlock(
+            model.manifest.manifest_id, block_index, job, noisy_run_index, routing, get_monotonic_s() - opened_at_s
+        )
         return await self._call_holders(model, block_index, token_count, request, len(job.payload))
 
     async def _call_holders(
@@ -208,7 +228,7 @@ class Judges:
         manifest_id = model.manifest.manifest_id
         multiplication_count = token_count * model.layout.parameter_counts[block_index]
         timeout_s = MIN_VERDICT_TIMEOUT_S + multiplication_count / MIN_MULTIPLICATIONS_PER_S
-        requested_at_s = get_monotonic_s()
+        opened_at_s = get_monotonic_s() - cast(_JudgeRequest, request).age_s
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
@@ -236,7 +256,7 @@ class Judges:
                 is_slow = functools.partial(self._is_slow, due_at_s, replica_ids[index + 1 :], find_spare)
                 is_queued = functools.partial(self._has_similar_backlog, replica_id, manifest_id, replica_ids)
                 conditions = _CallConditions(is_avoided, is_slow, is_queued)
-                request = _replace_age(request, get_monotonic_s() - requested_at_s)
+                request = replace(request, age_s=get_monotonic_s() - opened_at_s)
                 self._unanswered_bytes[replica_id] += size_bytes
                 try:
                     result = await self._call_replica(
@@ -276,7 +296,7 @@ class Judges:
         # Each spare downloads the block, so a large one has a single spare.
         spare_ids = list(itertools.islice(candidate_ids, MAX_SPARE_COUNT if download_s < BACKLOG_STEP_S else 1))
         self.prober.record_use(spare_ids)
-        spare_ids = [each for each in spare_ids if self._has_room(each, backlog_s / MAX_BACKLOG_RATIO)]
+        spare_ids = [each for each in spare_ids if self._has_room(each, backlog_s * MAX_SPARE_BACKLOG_SHARE)]
         return min(spare_ids, key=self._unanswered_bytes.__getitem__, default=None)
 
     def _is_avoided(self, replica_id: str, manifest_id: str, block_index: int) -> bool:
@@ -387,12 +407,6 @@ async def _send_call(
         return await connection.call(request, timeout_s)
     finally:
         connection.send(EndTransfer(transfer_id))
-
-
-def _replace_age(request: Request[ResultT], age_s: float) -> Request[ResultT]:
-    if not isinstance(request, JudgeJobs):
-        return request
-    return cast(Request[ResultT], replace(request, age_s=age_s))
 
 
 def _withdraw_unanswered_jobs(connection: Connection, request: object, call: asyncio.Future[ResultT]) -> None:

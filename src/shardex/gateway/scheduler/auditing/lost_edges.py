@@ -26,7 +26,7 @@ class LostEdges:
         self._directory = directory
         self._relay = relay
         self._saved_edges = saved_edges
-        self._budget = budgets.remainders
+        self._budget = budgets.suspension_checks
 
     async def save_first_edge(self, attempt: CommittedAttempt) -> None:
         await self._saved_edges.save_attempt(attempt, None)

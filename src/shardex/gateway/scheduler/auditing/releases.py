@@ -21,7 +21,7 @@ EXPIRY_INTERVAL_S = 60.0
 EXPIRY_MARGIN_S = 900.0  # Far above the time from a job's end to its record or to its adoption.
 
 
-class _Batch:
+class _ReleaseBatch:
     def __init__(self) -> None:
         self.ticket_ids: list[bytes] = []
         self.size_bytes = 0
@@ -39,7 +39,7 @@ class Releases:
         self._writer = writer
         self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
         self._retained_ids: list[bytes] = []
-        self._batches: dict[MemberState, _Batch] = collections.defaultdict(_Batch)
+        self._batches: dict[MemberState, _ReleaseBatch] = collections.defaultdict(_ReleaseBatch)
 
     def release_route(self, route: RouteEvidence) -> None:
         self._saved_edges.spool.release_ticket(route.receipts[0].ticket_id)

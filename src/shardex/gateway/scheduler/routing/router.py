@@ -4,10 +4,11 @@
 - Jobs fill one chain before the next, so that they share frames. The chain that is filled first rotates.
 - A job leaves its chain only at a block whose member cannot take it, and a failover keeps its healthy members.
 - Jobs that had to use a standby keep new ones with them for a while, although its block's holder has recovered.
-- In a surge of requests, the standbys form one more chain. Placement takes seconds to add any.
+- In a surge of requests, the standbys form up to two more chains. Placement takes seconds to add any.
 - Where computation outweighs a hop, a faster member gains more than a larger batch, so each is drawn by its speed.
 """
 
+import dataclasses
 import functools
 import itertools
 import math
@@ -38,6 +39,7 @@ _RELAYED_EDGE_COST = 4  # A direct edge between regions costs 1, so no exchange 
 # standbys: their machines are as busy, and their frames would add to that.
 SURGE_PROMPT_LOAD = 0.2
 SURGE_MEMORY_S = 1.0  # The time constant of that share, and how long a surge outlasts it.
+STANDBY_CHAIN_COUNT = 2  # Each is used once the chains before it all have that share.
 MAX_STANDBY_UTILIZATION = 0.8  # The rest is for their own models.
 _MAX_COUNTED_PROMPT_S = 0.05  # A few long prompts are no surge.
 
@@ -64,6 +66,12 @@ class RoutedJob(NamedTuple):
     prompt_s: float = 0.0  # Of each member's time. With 0, the job neither counts toward a surge nor goes to standbys.
 
 
+@dataclasses.dataclass(slots=True)
+class _StandbyChain:
+    members: _Chain = dataclasses.field(default_factory=list)
+    used_until_s: float = 0.0  # Until then, it gets the jobs for which it is the best route.
+
+
 class _ModelChains:
     def __init__(self, links: LinkRequests, generator: random.Random) -> None:
         self.regions = regions = Regions(generator)
@@ -80,16 +88,20 @@ class _ModelChains:
         self.turn_started_at_s = 0.0
         self.detour: list[MemberState] = []  # The latest route that no chain could provide.
         self.detour_started_at_s = 0.0
-        self.standby_chain: _Chain = []
-        self.surge_until_s = 0.0  # Until then, `standby_chain` gets the jobs for which it is the better route.
+        self.replacements: dict[int, MemberState] = {}  # By block index: the latest member used instead of a holder.
+        self.standby_chains = [_StandbyChain() for _ in range(STANDBY_CHAIN_COUNT)]
         self._prompt_load = self._prompted_at_s = 0.0
 
     def record_prompt(self, prompt_s: float, now_s: float) -> None:
         self._prompt_load *= math.exp((self._prompted_at_s - now_s) / SURGE_MEMORY_S)
         self._prompt_load += min(prompt_s, _MAX_COUNTED_PROMPT_S) / SURGE_MEMORY_S
         self._prompted_at_s = now_s
-        if self._prompt_load > SURGE_PROMPT_LOAD * len(self.chains):
-            self.surge_until_s = now_s + SURGE_MEMORY_S
+        for chain_count, standby_chain in enumerate(self.standby_chains, len(self.chains)):
+            if self._prompt_load > SURGE_PROMPT_LOAD * chain_count:
+                standby_chain.used_until_s = now_s + SURGE_MEMORY_S
+
+    def list_used_standby_chains(self, now_s: float) -> list[_Chain]:
+        return [each.members for each in self.standby_chains if now_s < each.used_until_s]
 
 
 class Router:
@@ -139,7 +151,10 @@ class Router:
                 model.holders = []
                 self._update_chains(manifest_id, block_count)
             self._arrange_standbys(manifest_id, model)
-            for chain in (*model.chains, model.standby_chain, *model.regions.unmeasured_pairs):
+            # Each standby chain's links are opened once it is the next to be used.
+            standby_count = len(model.list_used_standby_chains(self._now_s)) + 1
+            standby_chains = (each.members for each in model.standby_chains[:standby_count])
+            for chain in (*model.chains, *standby_chains, *model.regions.unmeasured_pairs):
                 for sender, receiver in itertools.pairwise(chain):
                     if sender and receiver and not is_linked(sender, receiver):
                         self._links.request_link(sender, receiver, self._now_s)
@@ -161,9 +176,9 @@ class Router:
             chains.sort(key=lambda chain: -sum(map(operator.is_, chain, previous_members)))
             return self._compose_route(job, chains, previous_members)
         model = self._models[job.manifest_id]
-        if not (is_retry or job.is_compute_bound) and self._can_keep_detour(job, model):
-            return model.detour
         model.record_prompt(job.prompt_s, self._now_s)
+        if not (is_retry or job.is_compute_bound) and self._can_keep_detour(job, model):
+            return self._share_with_standbys(job, model, model.detour)
         candidates = []
         for members in self._list_candidates(job, chains):
             utilization, fill = job.rate_route(members)
@@ -175,7 +190,7 @@ class Router:
         members = self._compose_route(job, chains, ())
         if members != model.detour:
             model.detour, model.detour_started_at_s = members, self._now_s
-        return members
+        return self._share_with_standbys(job, model, members)
 
     def create_route(self, manifest_id: str, members: list[MemberState], is_relayed: bool, is_timed: bool) -> Route:
         """Request the missing links. `is_relayed` relays every edge; `is_timed` those of members without a speed."""
@@ -198,28 +213,33 @@ class Router:
 
         A surge delays standbys too, and each change would add a route that has measured nothing.
         """
-        if self._now_s < model.surge_until_s:
-            return
-        chain: _Chain = []
-        for block_index, holder in enumerate(model.chains[0] if model.chains else ()):
-            key = manifest_id, block_index
-            standbys = [
-                each
-                for each in self._directory.loaders[key]
-                if each.chain_block != key and each.is_healthy(self._now_s) and each not in (*chain, *model.chains[0])
-            ]
-            standbys = [each for each in standbys if each in model.standby_chain] or standbys
-            chain.append(self._generator.choice(standbys) if standbys else holder)
-        model.standby_chain = chain
+        holders = model.chains[0] if model.chains else []
+        holders = [each or model.replacements.get(block_index) for block_index, each in enumerate(holders)]
+        used_members = set(holders)
+        for standby_chain in model.standby_chains:
+            if self._now_s >= standby_chain.used_until_s:
+                previous_members, standby_chain.members = standby_chain.members, []
+                for block_index, holder in enumerate(holders):
+                    key = manifest_id, block_index
+                    standbys = [
+                        each
+                        for each in self._directory.loaders[key]
+                        if each.chain_block != key and each.is_healthy(self._now_s) and each not in used_members
+                    ]
+                    standbys = [each for each in standbys if each in previous_members] or standbys
+                    standby_chain.members.append(member := self._generator.choice(standbys) if standbys else holder)
+                    used_members.add(member)
+            used_members.update(standby_chain.members)
 
     def _share_with_standbys(self, job: RoutedJob, model: _ModelChains, chain: list[MemberState]) -> list[MemberState]:
-        """Return `chain`, or in a surge the standbys' if that is better."""
-        if not job.prompt_s or self._now_s >= model.surge_until_s:
+        """Return `chain`, or in a surge a chain of standbys if that is better."""
+        if not (job.prompt_s and (standby_chains := model.list_used_standby_chains(self._now_s))):
             return chain
-        members = [each for each in model.standby_chain if each]
         max_utilization = min(MAX_STANDBY_UTILIZATION, job.rate_route(chain).utilization)
-        is_better = self._can_take_job(job, members) and job.rate_route(members).utilization < max_utilization
-        return members if is_better else chain
+        for members in ([each for each in standby_chain if each] for standby_chain in standby_chains):
+            if self._can_take_job(job, members) and (utilization := job.rate_route(members)[0]) < max_utilization:
+                chain, max_utilization = members, utilization
+        return chain
 
     def _can_take_job(self, job: RoutedJob, members: list[MemberState]) -> bool:
         return len(members) == len(job.sizes) and all(
@@ -266,11 +286,15 @@ class Router:
 
     def _select_fallback(self, key: BlockKey, size: JobSize, is_eligible: _MemberFilter) -> MemberState:
         """Prefer the standby that already replaces the holder. Any other would add a route."""
-        detour = self._models[key[0]].detour
-        return min(
-            self._list_fallbacks(key, is_eligible),
-            key=lambda each: (not (each in detour and self._has_room(each, size)), each.load.memory_bytes),
-        )
+        model, block_index = self._models[key[0]], key[1]
+        surge_members = set(itertools.chain(*model.list_used_standby_chains(self._now_s)))
+
+        def compute_cost(member: MemberState) -> tuple[bool, bool, int]:
+            is_kept = member is model.replacements.get(block_index) and self._has_room(member, size)
+            return not is_kept, member in surge_members, member.load.memory_bytes
+
+        model.replacements[block_index] = member = min(self._list_fallbacks(key, is_eligible), key=compute_cost)
+        return member
 
     def _update_chains(self, manifest_id: str, block_count: int) -> _ModelChains:
         """Return the model's chains, rearranged if a holder has come, gone, failed or recovered."""

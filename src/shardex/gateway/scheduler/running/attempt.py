@@ -1,4 +1,12 @@
-"""One attempt: a request running along one route, until it ends or a member fails."""
+"""One attempt: a request running along one route, until it ends or a member fails.
+
+- A token is released only after every member's commitment has verified against the previous member's output digest.
+- A step counts only if it comes from the member of its edge, at the next position. Any other step of a member on the
+  route ends the attempt, except one for rejected drafts.
+- A wrong step after a direct edge may be the fault of either end. So the suspects' edges are relayed, and none is
+  blamed.
+- An attempt ends once, and ignores later messages. Its committed positions and edge copies remain, for the checks.
+"""
 
 import array
 import asyncio
@@ -113,6 +121,7 @@ class Attempt:
         self.reserved_count = ticket.reserved_token_count  # Positions that the members have reserved.
         # Called once all of those are committed. The attempt then waits for `extend_jobs`, or for its end.
         self.on_pause: Callable[[Attempt], None] = lambda attempt: attempt.end(None)
+        self.may_be_resumed = False  # It has failed, and its members should keep their KV caches.
         self.branch = 0
         self.edge_digests = b""  # Of the committed positions, concatenated.
         # A block whose inadmissible output ended the attempt, and the positions up to that output.
@@ -258,6 +267,8 @@ class Attempt:
 
     def avoid_suspects(self, block_index: int, has_failed: bool = True) -> None:
         """Avoid the member at `block_index` or, if its input edge was direct, relay all that could be the cause."""
+        if self.ticket.is_resumed and not self.committed_count:
+            return  # A replacement waits for both neighbours. If resuming keeps failing, a recomputation shows why.
         first_index = max(index for index in self._hashers if index <= block_index)
         for member in self.members[first_index : block_index + 1]:
             if has_failed:

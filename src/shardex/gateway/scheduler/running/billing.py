@@ -1,4 +1,10 @@
-"""Draws a request's committed jobs, records them in the ledger, and hands them to the auditor."""
+"""Draws a request's committed jobs, records them in the ledger, and hands them to the auditor.
+
+- A request's records are written one at a time. Each names the previous one, and replaces its jobs' credit.
+- Only the positions behind delivered tokens are paid, but every committed job is drawn, paid or not.
+- A check starts only once its job's record is durable, so that an adopter finds it after a crash.
+- After a commit whose outcome is unknown, no further record is written, because it could pay a position twice.
+"""
 
 import asyncio
 import dataclasses
@@ -12,7 +18,7 @@ from shardex.errors import ShardexError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment
-from shardex.gateway.scheduler.running.pricing import (
+from shardex.gateway.scheduler.pricing import (
     compute_fee,
     compute_max_credit,
     compute_screen_credit,

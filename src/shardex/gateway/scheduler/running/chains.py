@@ -1,6 +1,14 @@
-"""Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
+"""Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost.
+
+- An attempt is registered with the auditor before any member gets its ticket, so it counts in their audit windows.
+- A model's requests wait for a route in order, with new requests and failovers in separate queues. A new request
+  waits only briefly, because it can still be refused. A failover waits up to FAILOVER_ROUTE_TIMEOUT_S.
+- A request does not wait for a new holder if another scheduler has the model, unless the members here keep its caches.
+- A frame's steps go to their attempts by ticket ID, and the steps that result leave together. An unknown ID is ignored.
+"""
 
 import collections
+import contextlib
 import functools
 import math
 import shutil
@@ -29,7 +37,7 @@ from shardex.gateway.scheduler.routing.router import Route, RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.first_token import FirstTokenTotals
 from shardex.gateway.scheduler.running.growth import Growth
-from shardex.gateway.scheduler.running.remnants import select_moved_stream
+from shardex.gateway.scheduler.running.remnants import select_move
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.scheduler.running.selection_batches import SelectionBatches
@@ -37,12 +45,14 @@ from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAtt
 from shardex.gateway.scheduler.running.watchdog import FailoverCause, Watchdog
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
+from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5  # Longer if its first token would still be on time.
 ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
 SHARED_MODEL_ROUTE_TIMEOUT_S = 0.25  # For room in an audit window, if another scheduler has the model too.
+RESUMPTION_WAIT_SHARE = 0.5  # Of its lead, instead, for a stream whose members keep its caches.
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 IDLE_WINDOW_TIMEOUT_S = 30.0  # An idle gateway's requests wait this long for room in an audit window.
 MAX_FAILOVER_DELAY_S = 4.0  # New prompts may precede the recomputation of a stream that is this far ahead.
@@ -69,6 +79,11 @@ class Chains:
         self.inner_edge_counts = counts = collections.Counter[bool]()  # Of all attempts, by whether they were relayed.
         node.metrics.add("direct_edges_total", "Direct inner edges of selected routes.", lambda: counts[False])
         node.metrics.add("relayed_edges_total", "Relayed inner edges of selected routes.", lambda: counts[True])
+        self._departure_counts = departures = collections.Counter[bool]()  # By whether an audit window was full.
+        node.metrics.add(
+            "departures_no_member_total", "Streams that left for lack of a member.", lambda: departures[False]
+        )
+        node.metrics.add("departures_window_total", "Streams that left a full audit window.", lambda: departures[True])
         self.first_token_totals = FirstTokenTotals(node.metrics)
         self._hop_totals = HopTimes()
         self.trust = node.trust
@@ -131,8 +146,10 @@ class Chains:
             previous_members = job.route.members  # Admission has reserved their time.
         elif failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE:
             previous_members = ()  # Repeated failures may come from a member that answers pings.
-        elif source is None and planner.is_paced(job.costs):
-            previous_members = ()  # They keep no cache, and would have to recompute all of their streams at once.
+        elif planner.is_paced(job.costs) and source is None:
+            previous_members = ()  # Without caches, they would have to recompute all of their streams at once.
+        resumption_wait_s = RESUMPTION_WAIT_SHARE * job.compute_spare_s(started_at_s) if job.resumed_count else 0.0
+        overload_timeout_s = max(SHARED_MODEL_ROUTE_TIMEOUT_S, resumption_wait_s)
         if is_failover:
             deadline_s += FAILOVER_ROUTE_TIMEOUT_S
         elif started_at_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
@@ -140,6 +157,8 @@ class Chains:
         if generated_ids:
             prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
             job.resize(model.layout.list_job_sizes(request.reserved_position_count, prompt_token_count))
+        if source and previous_members is source.members and job.resumed_count and planner.is_paced(job.costs):
+            previous_members = self._select_resumed_members(job, source)
         queue, can_be_overtaken = self._route_queues[manifest_id, is_failover], False
         # Admission has just selected this route, so selecting one again would find the same.
         is_planned = job.route is not None and not (generated_ids or queue.has_waiters)
@@ -165,13 +184,14 @@ class Chains:
                     raise
                 needs_larger_member = not self._router.has_unavailable_block(manifest_id, model.layout.block_count)
                 now_s = get_monotonic_s()
-                # Another scheduler is sooner than a new holder, unless this one's members keep the stream's caches.
-                can_leave = source is None and self._directory.has_other_scheduler(model.manifest)
+                # Another scheduler is sooner than a new holder, unless this one's members keep a large cache.
+                has_large_cache = source is not None and source.ticket.is_retained
+                can_leave = not has_large_cache and self._directory.has_other_scheduler(model.manifest)
                 awaits_window = (
                     isinstance(error, OverloadedError) and not is_aborted() and self._can_await_checks(model, can_leave)
                 )
                 can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
-                may_wait = isinstance(error, OverloadedError) and now_s < started_at_s + SHARED_MODEL_ROUTE_TIMEOUT_S
+                may_wait = isinstance(error, OverloadedError) and now_s < started_at_s + overload_timeout_s
                 if awaits_window and now_s < window_deadline_s:
                     if not generated_ids:
                         job.admitted_at_s = now_s  # It has waited for a replica, and not for its members.
@@ -180,6 +200,7 @@ class Chains:
                     if not needs_larger_member:
                         self._route_timed_out_at_s[manifest_id] = now_s
                     if can_leave and generated_ids:
+                        self._departure_counts[isinstance(error, OverloadedError)] += 1
                         raise NoRouteError(str(error)) from None  # Its front end continues the stream.
                     raise
                 return None
@@ -195,15 +216,18 @@ class Chains:
                     return None
             if prefix and prefix.members != members:
                 prefix = None
-            is_resumed = source is not None and self.resumption.can_resume(source, members)
+            is_resumed = source is not None and self.resumption.should_resume(source, members, job.costs)
             if source and is_resumed:
                 digests = tuple(source.get_committed().edge_digests)
                 prefix = Prefix(source.ticket.ticket_id, source.committed_count, members, digests)
+            job.resumed_count = prefix.token_count if prefix and is_resumed else 0
             if prefix is not planned_prefix:
                 planner.prepare_attempt(job, len(generated_ids), prefix.token_count if prefix else 0)
             attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
             if source and is_resumed:
                 self.resumption.start_resumed(source, attempt)
+                if job.compute_spare_s(get_monotonic_s()) < job.timeout_s:
+                    start_task(attempt.reserve_jobs())  # For a call each, its members restore their caches at once.
             return attempt
 
         return await queue.start_in_order(start_if_routed, lambda: can_be_overtaken)
@@ -220,7 +244,7 @@ class Chains:
         self.admission.planner.end_attempt(self._jobs.pop(attempt))
         if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:
             for member in attempt.members:
-                member.send(EndJob(ticket.ticket_id))
+                member.send(EndJob(ticket.ticket_id, attempt.may_be_resumed))
         if attempt.rejected_job:
             self.auditor.check_rejected_job(*attempt.rejected_job)
         self.auditor.end_attempt(ticket.ticket_id)
@@ -240,8 +264,9 @@ class Chains:
             is_servable = self._router.is_servable(job.manifest_id, job.costs.block_count)
             return manifest is not None and not is_servable and self._directory.has_other_scheduler(manifest)
 
-        if job := select_moved_stream(self.admission.planner, has_left, get_monotonic_s()):
-            attempt = next(attempt for attempt, each in self._jobs.items() if each is job)
+        if move := select_move(self.admission.planner, has_left, get_monotonic_s()):
+            attempt = next(attempt for attempt, job in self._jobs.items() if job is move.job)
+            self.resumption.set_preferred_members(attempt, move.members or attempt.members)
             self.watchdog.fail_attempt(attempt, FailoverCause.REMNANT, "its route has too few streams left")
 
     def _can_await_checks(self, model: Model, can_leave: bool) -> bool:
@@ -258,6 +283,14 @@ class Chains:
             unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index, unresponsive_ids))
             for index in range(model.layout.block_count)
         )
+
+    def _select_resumed_members(self, job: Reservation, source: Attempt) -> Sequence[MemberState]:
+        """Prefer the route of new jobs. Otherwise each route of a failed member would lead to another small one."""
+        with contextlib.suppress(UnavailableError):
+            members = self._router.select_members(self._describe_job(job)._replace(prompt_s=0.0))
+            if not source.ticket.is_retained and self.resumption.should_resume(source, members, job.costs):
+                return members
+        return source.members
 
     def _describe_job(self, job: Reservation) -> RoutedJob:
         planner, is_compute_bound = self.admission.planner, job.costs.is_compute_bound

@@ -19,7 +19,7 @@ from shardex.chain.commitments import split_digests
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import CommittedAttempt, Model
-from shardex.gateway.scheduler.running.pricing import (
+from shardex.gateway.scheduler.pricing import (
     compute_max_credit,
     compute_screen_credit,
     get_cached_token_count,
@@ -46,7 +46,13 @@ class Closer:
 
     async def close_stream(self, model: Model, checkpoint: Checkpoint) -> RequestRecord | None:
         """Return the final record, whichever gateway wrote it, or None if the close has expired."""
-        close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id, checkpoint.is_held)
+        close = self._closes.create_close(
+            checkpoint.request_id,
+            checkpoint.process_id,
+            checkpoint.is_held,
+            checkpoint.has_lost_client,
+            checkpoint.is_connected,
+        )
         if not checkpoint.attempts:
             return await self._closes.write_close(close, _reverse_charge)
         stream = _LostStream(model, checkpoint, self._writer, self._auditor)

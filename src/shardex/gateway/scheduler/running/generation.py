@@ -1,4 +1,15 @@
-"""Runs a request as a sequence of attempts, each of which continues from the tokens of those before it."""
+"""Runs a request as a sequence of attempts, each of which continues from the tokens of those before it.
+
+`RequestPolicy` decides whether another attempt follows. This module performs the waits, attempts and records.
+
+- Every attempt with a committed token reaches `Billing`, however it ends, so no failure avoids a draw.
+- A token is accepted only while its manifest is trusted.
+- The unreleased tokens of a convicted member are discarded and computed again. If the client has a part of them, the
+  request fails.
+- An interim record is due every INTERIM_RECORD_INTERVAL_S, and FAILOVER_RECORD_DELAY_S after a failover or the end of
+  the output, so that checks do not wait for a long stream or a slow client.
+- A stream's last record charges the tokens that were sent. A buffered output is charged before it is sent.
+"""
 
 import asyncio
 import contextlib
@@ -18,7 +29,6 @@ from shardex.errors import (
 )
 from shardex.gateway.request import (
     MAX_FULLY_VERIFIED_TOKEN_COUNT,
-    STALLED_COMMIT_DURATION_S,
     GenerationRequest,
     OutputSink,
 )
@@ -122,9 +132,8 @@ class Generation:
         await self._stop_interim_records()
         if not sink.is_buffered:
             return await billing.commit_record(sink.sent_count, is_interim=False)
-        stalled_at_s = get_monotonic_s() + STALLED_COMMIT_DURATION_S
         record = await self._charge_buffered_output(billing)
-        if get_monotonic_s() >= stalled_at_s and self._find_convicted_index() is not None:
+        if self._find_convicted_index() is not None:
             raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
         return record
 
@@ -151,6 +160,7 @@ class Generation:
         assert self._record_timer
         self._record_timer.cancel()
         self._attempt = self._record_timer = self._billing = self._sink.has_convicted_tokens = None
+        self._policy.source = None  # An attempt refers to this object, and a cycle would keep its edges in memory.
         if self._renewal_task:
             self._renewal_task.cancel()  # The last record reserves only its own cost.
         if self._record_task:
@@ -220,10 +230,13 @@ class Generation:
         attempt.ended.add_done_callback(lambda _: task.cancel())
 
     async def _wait_for_recomputation(self) -> None:
-        """Let a stream that must compute all of its positions again wait for others, as long as it is on time."""
+        """Let a stream whose positions must be computed again wait for others, as long as it is on time."""
         is_admitted_now = self._attempt is None  # Admission has reserved the prompt of a continuation.
-        if is_admitted_now or not self.token_ids or self._policy.source or self.request.is_fully_verified:
+        source = self._policy.source
+        is_retained = source is not None and source.ticket.is_retained  # A large block's streams are few.
+        if is_admitted_now or not self.token_ids or is_retained or self.request.is_fully_verified:
             return
+        self._job.resumed_count = self._chains.resumption.count_resumed_positions(source) if source else 0
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None) as self._wait_timeout:
@@ -279,6 +292,7 @@ class Generation:
             attempt.end(policy.abort_error)
         try:
             error = await attempt.ended
+            attempt.may_be_resumed = error is not None and not policy.abort_error and self._is_resumable(attempt)
         finally:
             reservation_timer.cancel()
             if attempt.committed_count:
@@ -335,8 +349,9 @@ class Generation:
         self._is_started = True
 
     def _is_resumable(self, attempt: Attempt) -> bool:
-        is_current = 0 < attempt.committed_count == len(self.request.prompt_token_ids) + len(self.token_ids) - 1
-        return is_current and attempt.ticket.is_retained
+        token_count = attempt.committed_count
+        is_current = 0 < token_count == len(self.request.prompt_token_ids) + len(self.token_ids) - 1
+        return is_current and (attempt.ticket.is_retained or self._job.costs.is_resumption_cheaper(token_count, 1))
 
     def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
         self._chains.trust.require(self.request.manifest)

@@ -1,6 +1,7 @@
 """A request's life cycle, as a state machine without I/O. `Generation` and the simulator drive it."""
 
 import enum
+from collections.abc import Mapping, Set
 from typing import Generic, TypeVar
 
 from shardex.accounting.writer import MAX_BATCH_JOB_COUNT
@@ -28,6 +29,17 @@ class RequestState(enum.Enum):
     FAILED = enum.auto()  # Report `error`.
 
 
+_AFTER_RESULT = frozenset({RequestState.READY, RequestState.SUCCEEDED, RequestState.FAILED})
+TRANSITIONS: Mapping[RequestState, Set[RequestState]] = {
+    # It ends without an attempt if it is aborted, or its output is truncated.
+    RequestState.READY: {RequestState.RUNNING, RequestState.SUCCEEDED, RequestState.FAILED},
+    RequestState.RUNNING: {RequestState.REPLAYING, *_AFTER_RESULT},
+    RequestState.REPLAYING: _AFTER_RESULT,
+    RequestState.SUCCEEDED: {RequestState.READY, RequestState.FAILED},  # Its last tokens were discarded.
+    RequestState.FAILED: set(),
+}
+
+
 class RequestPolicy(Generic[AttemptT]):
     """A buffered request's tokens reach the client only when it succeeds. A driver may stop in any state."""
 
@@ -53,11 +65,12 @@ class RequestPolicy(Generic[AttemptT]):
     def abort(self, error: ShardexError) -> None:
         self.abort_error = self.abort_error or error
         if self.state is RequestState.READY:
-            self.state, self.error = RequestState.FAILED, error
+            self._set_state(RequestState.FAILED)
+            self.error = error
 
     def start_attempt(self) -> None:
         assert self.state is RequestState.READY
-        self.state = RequestState.RUNNING
+        self._set_state(RequestState.RUNNING)
         self._attempt_count += 1
 
     def end_attempt(self, error: ShardexError | None, has_tokens: bool, resumable: AttemptT | None) -> None:
@@ -67,7 +80,7 @@ class RequestPolicy(Generic[AttemptT]):
         if has_tokens or self.failure_count > MAX_RESUMPTION_FAILURE_COUNT:
             self.source = None if self._is_fully_verified else resumable
         if error is None and self.needs_replay:
-            self.state = RequestState.REPLAYING
+            self._set_state(RequestState.REPLAYING)
         else:
             self._apply_result(error)
 
@@ -87,9 +100,14 @@ class RequestPolicy(Generic[AttemptT]):
 
     def _apply_result(self, error: ShardexError | None) -> None:
         if error is None and not (self.abort_error and self._is_buffered):
-            self.state, self.error = RequestState.SUCCEEDED, None
+            self._set_state(RequestState.SUCCEEDED)
+            self.error = None
             return
         self.error = self.abort_error or error
         is_exhausted = self.failure_count >= MAX_FAILURE_COUNT or self._attempt_count >= MAX_ATTEMPT_COUNT
         is_final = self.abort_error or is_exhausted or isinstance(error, RevokedError | LeaseExpiredError)
-        self.state = RequestState.FAILED if is_final else RequestState.READY
+        self._set_state(RequestState.FAILED if is_final else RequestState.READY)
+
+    def _set_state(self, state: RequestState) -> None:
+        assert state in TRANSITIONS[self.state], f"a request cannot go from state={self.state.name} to {state.name}"
+        self.state = state

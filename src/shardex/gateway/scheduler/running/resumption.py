@@ -1,12 +1,13 @@
 """Failover that recomputes one block: healthy members keep their KV caches, and a replacement rebuilds its own.
 
-The gateway streams the replacement's two edges to it from the members that hold them. If the old member leaves
-gracefully, that happens while it still serves the request.
+The replacement fetches a direct edge from its neighbour, and any other through the gateway. If the old member of a
+large block leaves gracefully, that happens while it still serves the request.
 """
 
 import contextlib
 import dataclasses
 import logging
+import operator
 import weakref
 from collections.abc import Callable, Sequence
 
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import FetchPrefix, PreparePrefix
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
+from shardex.gateway.scheduler.admission.costs import CostModel
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import RoutedJob, Router
 from shardex.gateway.scheduler.running.attempt import Attempt
@@ -43,8 +45,8 @@ class Resumption:
     def __init__(self, node: Node, router: Router) -> None:
         self.resumed_count = 0
         self._router = router
-        self._grants: list[_Grant] = []
-        # The attempts whose handover has started, and the route that it prepared.
+        self._grants: dict[bytes, _Grant] = {}  # By the ID of the ticket whose jobs fetch.
+        # The attempts whose handover or move has started, and their next route.
         self._handovers = weakref.WeakKeyDictionary[Attempt, Sequence[MemberState]]()
         # The members of the attempts that each one resumes, directly or not.
         self._predecessors = weakref.WeakKeyDictionary[Attempt, set[MemberState]]()
@@ -61,6 +63,23 @@ class Resumption:
             return False
         return all(_list_holders(previous, edge_index, members) for edge_index in range(1, len(members)))
 
+    def set_preferred_members(self, attempt: Attempt, members: Sequence[MemberState]) -> None:
+        self._handovers[attempt] = members
+
+    def should_resume(self, previous: Attempt, members: Sequence[MemberState], costs: CostModel) -> bool:
+        """A suspect's edges are relayed to show who is at fault, which a resumed ticket's digests cannot."""
+        if not previous.ticket.is_retained:
+            replaced_count = sum(map(operator.is_not, previous.members, members))
+            has_suspect = any(member.relayed_job_count > 1 for member in members)  # A broken link relays one job.
+            if has_suspect or not costs.is_resumption_cheaper(previous.committed_count, replaced_count):
+                return False
+        return self.can_resume(previous, members)
+
+    def count_resumed_positions(self, previous: Attempt) -> int:
+        """Return 0 if a block has no member, so that the stream will continue at another scheduler."""
+        is_servable = self._router.is_servable(previous.ticket.manifest_id, len(previous.members))
+        return previous.committed_count if is_servable else 0
+
     def get_predecessors(self, attempt: Attempt) -> set[MemberState]:
         return self._predecessors.get(attempt, set())
 
@@ -70,7 +89,7 @@ class Resumption:
     def start_resumed(self, previous: Attempt, attempt: Attempt) -> None:
         self._predecessors[attempt] = {*self.get_predecessors(previous), *previous.members}
         self.resumed_count += 1
-        revoke_grant = self._add_grant(previous, attempt.members)
+        revoke_grant = self._add_grant(attempt.ticket.ticket_id, previous, attempt.members)
         attempt.ended.add_done_callback(lambda _: revoke_grant())
 
     def start_due_handover(self, attempt: Attempt) -> None:
@@ -93,7 +112,7 @@ class Resumption:
             if not self.can_resume(attempt, members):
                 return
             with contextlib.ExitStack() as stack:
-                stack.callback(self._add_grant(attempt, members))
+                stack.callback(self._add_grant(ticket.ticket_id, attempt, members))
                 for index, member in enumerate(members):
                     if member not in attempt.members:  # The prefix would replace its evidence of this ticket.
                         await member.call(PreparePrefix(prefix_ticket, index), HANDOVER_TIMEOUT_S)
@@ -105,10 +124,10 @@ class Resumption:
         self._handovers[attempt] = members
         attempt.end(UnavailableError("a member is leaving, and has handed its job over"))
 
-    def _add_grant(self, source: Attempt, members: Sequence[MemberState]) -> Callable[[], None]:
+    def _add_grant(self, ticket_id: bytes, source: Attempt, members: Sequence[MemberState]) -> Callable[[], object]:
         """Return the function that revokes it."""
-        self._grants.append(grant := _Grant(source, source.committed_count, members))
-        return lambda: self._grants.remove(grant)
+        self._grants[ticket_id] = _Grant(source, source.committed_count, members)
+        return lambda: self._grants.pop(ticket_id, None)
 
     async def _fetch_prefix(self, connection: Connection, request: FetchPrefix) -> bytes:
         grant = self._consume_grant(connection.peer_id, request)
@@ -116,7 +135,7 @@ class Resumption:
         offset_bytes, size_bytes = request.position * row_size_bytes, request.token_count * row_size_bytes
         if request.edge_index == 0:
             return (await grant.source.get_committed().read_edge(0) or b"")[offset_bytes : offset_bytes + size_bytes]
-        fetch = FetchEdge(request.ticket_id, request.edge_index, size_bytes, offset_bytes)
+        fetch = FetchEdge(grant.source.ticket.ticket_id, request.edge_index, size_bytes, offset_bytes)
         for holder in _list_holders(grant.source, request.edge_index, grant.members):
             with contextlib.suppress(ShardexError):
                 rows = await holder.call(fetch, FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S, size_bytes)
@@ -125,15 +144,14 @@ class Resumption:
         raise NotFoundError(f"no member supplied edge_index={request.edge_index} at position={request.position}")
 
     def _consume_grant(self, member_id: str, request: FetchPrefix) -> _Grant:
-        for grant in reversed(self._grants):
-            member_ids, layout = [member.member_id for member in grant.members], grant.source.model.layout
-            if grant.source.ticket.ticket_id != request.ticket_id or member_id not in member_ids:
-                continue
+        grant = self._grants.get(request.ticket_id)
+        if grant and member_id in (member_ids := [member.member_id for member in grant.members]):
+            layout = grant.source.model.layout
             key = block_index, edge_index = member_ids.index(member_id), request.edge_index
             stop_position = request.position + request.token_count
             if (
                 block_index <= edge_index <= min(block_index + 1, layout.block_count - 1)
-                and 0 < request.token_count <= layout.prefill_step_token_count
+                and 0 < request.token_count <= layout.fetch_token_count
                 and grant.read_counts.get(key, 0) <= request.position
                 and stop_position <= grant.token_count
             ):

@@ -17,7 +17,7 @@ SelectTokens = Callable[[Model, bytes, list[Selection]], Awaitable[list[Selected
 
 
 @dataclasses.dataclass(slots=True)
-class _Batch:
+class _SelectionBatch:
     states: list[bytes] = dataclasses.field(default_factory=list)
     selections: list[Selection] = dataclasses.field(default_factory=list)
     results: list[tuple[asyncio.Future[list[SelectedToken]], slice]] = dataclasses.field(default_factory=list)
@@ -27,7 +27,7 @@ class _Batch:
 class SelectionBatches:
     def __init__(self, select_tokens: SelectTokens) -> None:
         self._select_tokens = select_tokens
-        self._batches: dict[str, _Batch] = {}  # By manifest ID. Each is sent in the next event loop iteration.
+        self._batches: dict[str, _SelectionBatch] = {}  # By manifest ID. Each is sent in the next event loop iteration.
 
     async def select_tokens(self, model: Model, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
         size_bytes = len(states) + sum(map(_estimate_size_bytes, selections))
@@ -37,7 +37,7 @@ class SelectionBatches:
             or batch.size_bytes + size_bytes > MAX_BATCH_SIZE_BYTES
             or len(batch.selections) + len(selections) > MAX_BATCH_ROW_COUNT
         ):
-            batch = self._batches[model.manifest.manifest_id] = _Batch()
+            batch = self._batches[model.manifest.manifest_id] = _SelectionBatch()
             start_task(self._send_batch(model, batch))
         result: asyncio.Future[list[SelectedToken]] = asyncio.get_running_loop().create_future()
         batch.results.append((result, slice(len(batch.selections), len(batch.selections) + len(selections))))
@@ -46,7 +46,7 @@ class SelectionBatches:
         batch.size_bytes += size_bytes
         return await result
 
-    async def _send_batch(self, model: Model, batch: _Batch) -> None:
+    async def _send_batch(self, model: Model, batch: _SelectionBatch) -> None:
         if self._batches.get(model.manifest.manifest_id) is batch:
             del self._batches[model.manifest.manifest_id]
         try:

@@ -41,6 +41,7 @@ MIN_PING_TIMEOUT_S = 0.25
 SILENCE_MARGIN_S = 0.75
 PACED_SILENCE_MARGIN_S = 2.5
 SILENCE_SLACK_SHARE = 0.6  # Of the time that a move would leave until the next token's deadline.
+_BACKLOG_FACTOR = 2  # A replacement has jobs of its own, and shares its cores.
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
@@ -54,6 +55,7 @@ MIN_REROUTE_INTERVAL_S = 5.0
 DELAY_SAMPLE_INTERVAL_S = 0.2
 MIN_SLACK_S = 3.0  # A stream that is further ahead of its deadlines waits for a slow member to recover.
 LATE_MOVE_FACTOR = 1.75  # A stream that a move cannot keep on time moves only if its steps take this many intervals.
+MOVE_ROUND_TRIP_COUNT = 7  # Five open a link, and two fetch a replacement's edges.
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
@@ -101,6 +103,8 @@ class Watchdog:
         self._rerouted_at_s: dict[str, float] = {}  # By manifest ID.
         self._pinged_at_s: dict[MemberState, float] = {}  # Until the answer.
         self._mean_round_trip_s = 0.0
+        # When the replacement of a silent member will have computed the jobs that have left that one.
+        self._backlog_until_s = weakref.WeakKeyDictionary[MemberState, float]()
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
         self._scanned_at_s = float("-inf")
@@ -205,6 +209,9 @@ class Watchdog:
         for block_index, member in enumerate(attempt.members):
             if member.is_unresponsive and self._can_replace(attempt, job, block_index):
                 if self._should_leave(attempt, job, member, now_s):
+                    hop_s = job.costs.compute_prompt_cost(job.prompt_token_count + job.token_count).hop_s
+                    backlog_s = self._get_backlog_s(member, now_s) + _BACKLOG_FACTOR * hop_s
+                    self._backlog_until_s[member] = now_s + backlog_s
                     self.fail_attempt(attempt, FailoverCause.SILENT, f"member_id={member.member_id} does not answer")
                     return
                 awaits_silent_member = True
@@ -229,15 +236,20 @@ class Watchdog:
     def _should_leave(self, attempt: Attempt, job: Reservation, silent_member: MemberState, now_s: float) -> bool:
         """Only a job that a move would keep on time leaves before the margin. In an overload, none would be.
 
-        A move repeats the time that the step has taken while its members answered.
+        A move repeats the time that the step has taken while its members answered, and follows the earlier moves. A
+        stream that no move would keep on time may still be if its member was only stalled, so it waits like the others.
         """
         silent_s = now_s - self._pinged_at_s.get(silent_member, now_s)
         answered_s = now_s - silent_s - max(attempt.issued_at_s, self._resumed_at_s) - self._ping_after_s
-        slack_s = job.get_deadline_s() - max(_predict_move_s(job), answered_s) - now_s
+        move_s = _predict_move_s(job) + self._get_backlog_s(silent_member, now_s)
+        slack_s = job.get_deadline_s() - max(move_s, answered_s) - now_s
         if slack_s > 0 and silent_s > SILENCE_SLACK_SHARE * (silent_s + slack_s) and not self._planner.is_overloaded:
             return True
-        is_paced = job.token_count and slack_s > 0 and self._planner.is_paced(job.costs)
+        is_paced = job.token_count and self._planner.is_paced(job.costs)
         return self._is_silent(silent_member, now_s - (PACED_SILENCE_MARGIN_S if is_paced else SILENCE_MARGIN_S))
+
+    def _get_backlog_s(self, silent_member: MemberState, now_s: float) -> float:
+        return max(0.0, self._backlog_until_s.get(silent_member, now_s) - now_s)
 
     def _compute_step_timeout_s(self, attempt: Attempt, job: Reservation, is_stall: bool) -> float:
         """Return the time after which a step is slow or, if `is_stall`, stalled."""
@@ -345,9 +357,15 @@ class Watchdog:
 
 
 def _predict_move_s(job: Reservation) -> float:
-    """Return the time of the job's next token on another route that is as loaded as its own."""
+    """Return the time of the job's next token on another route that is as loaded as its own.
+
+    A resumption computes less than that prompt, but it first waits for the links and the edges of its replacement.
+    """
     prompt = job.costs.compute_prompt_cost(job.prompt_token_count + job.token_count)
-    return job.route.predict_prompt_s(prompt.idle_s) if job.route else prompt.idle_s
+    if job.route is None:
+        return prompt.idle_s
+    round_trip_s = 2 * job.network_s / (job.costs.block_count + 1)
+    return job.route.predict_prompt_s(prompt.idle_s) + MOVE_ROUND_TRIP_COUNT * round_trip_s
 
 
 def _find_lagging_block(attempt: Attempt, reports: list[JobProgress]) -> int:

@@ -22,9 +22,9 @@ class FairShare:
         self._running_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # By manifest ID and account.
         self._shares: dict[str, tuple[float, int, str]] = {}  # Expiry time, share and refused account, by manifest ID.
 
-    def acquire(self, manifest_id: str, account_id: str) -> None:
+    def acquire(self, manifest_id: str, account_id: str, is_exempt: bool = False) -> None:
         counts = self._running_counts[manifest_id]
-        if manifest_id in self._shares:
+        if manifest_id in self._shares and not is_exempt:
             expiry_s, share, refused_id = self._shares[manifest_id]
             if get_monotonic_s() >= expiry_s:
                 del self._shares[manifest_id]

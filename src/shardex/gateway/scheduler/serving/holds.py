@@ -16,8 +16,8 @@ from shardex.gateway.streams.states import HoldState
 HOLD_SWEEP_COUNT = 30
 # The loss of a machine overloads the others just when its clients attach again, which takes them a few seconds.
 MIN_EVICTED_SWEEP_COUNT = 5
-# Per account. The oldest is released first. A delivered stream takes only memory.
-MAX_HOLD_COUNTS = {HoldState.HELD: 256, HoldState.DELIVERED: 1024}
+# Per account. The oldest is released first. A stream that has ended takes only memory.
+MAX_HOLD_COUNTS = {HoldState.HELD: 256, HoldState.DELIVERED: 1024, HoldState.INTERRUPTED: 1024}
 
 
 class Holds:
@@ -52,7 +52,7 @@ class Holds:
         """It replaces a hold with the same key, such as that of an earlier part of a continued stream."""
         hold = Hold(opening, outbox, create_sink, self._handle_change, on_done)
         if previous := self._holds.get(hold.key.hold_id, {}).get(hold.key.choice_index):
-            previous.release()
+            hold.replace_hold(previous)
         self._holds.setdefault(hold.key.hold_id, {})[hold.key.choice_index] = hold
         return hold
 
@@ -60,10 +60,13 @@ class Holds:
         return self.find_holds(key.hold_id, key.request_digest).get(key.choice_index)
 
     def find_holds(self, hold_id: bytes, request_digest: bytes) -> dict[int, Hold]:
-        """Return those that a front end may attach to, by choice index."""
+        """Return those that a front end may attach to, now or once their tokens are counted, by choice index."""
         holds = self._holds.get(hold_id, {}).items()
         return {
-            index: hold for index, hold in holds if hold.key.request_digest == request_digest and hold.is_attachable
+            index: hold
+            for index, hold in holds
+            if hold.key.request_digest == request_digest
+            and (hold.is_attachable or hold.machine.state is HoldState.ENDING)
         }
 
     def release_holds(self, hold_id: bytes) -> None:

@@ -91,7 +91,8 @@ class StreamServer(SchedulerStatus):
                     sink.acknowledge_tokens(written_count, sent_count, released_count)
         elif isinstance(message, messages.FrontendHeartbeat):
             is_accepting = self._node.trust.has_lease and not self._is_refusing_remote_streams
-            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting, *self.get_load_shares()))
+            shares, lag_s = self.get_load_shares(), self.loop_meter.lag_s
+            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting, *shares, lag_s))
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
         elif isinstance(message, messages.FindHolds):
@@ -197,7 +198,7 @@ class StreamServer(SchedulerStatus):
 
     def _attach_stream(self, frontend: _Frontend, message: messages.AttachStream) -> None:
         hold = self._holds.find_hold(message.hold)
-        if hold and not self._node.trust.is_service_revoked(frontend.channel.peer_id):
+        if hold and hold.is_attachable and not self._node.trust.is_service_revoked(frontend.channel.peer_id):
             frontend.sinks[message.stream_id] = hold.attach_frontend(frontend, message.stream_id)
             self._holds.attached_count += 1
         else:
@@ -243,8 +244,9 @@ class StreamServer(SchedulerStatus):
         try:
             for size in opening.sizes:
                 self._engine.require_member_capacity(manifest, *size)
-            self._require_capacity(*key)
-            self._fair_share.acquire(*key)
+            if not request.is_overdue:
+                self._require_capacity(*key)
+            self._fair_share.acquire(*key, is_exempt=request.is_overdue)
             sink.on_end = release_share
             future = asyncio.ensure_future(self._engine.generate(request, sink))
         except Exception as error:  # The caller also handles the messages of other streams.
@@ -292,7 +294,8 @@ class StreamServer(SchedulerStatus):
         self.open_count -= 1
 
     async def _sweep_frontends(self) -> None:
-        self._holds.expire_holds()
+        if self._node.trust.has_lease:  # Otherwise no client can attach, and no hold has a running generation.
+            self._holds.expire_holds()
         self._refusals.decay_counts()
         for channel, frontend in list(self._frontends.items()):
             frontend.silent_sweep_count += channel.peer_id != self._node.node_id

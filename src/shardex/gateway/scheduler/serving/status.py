@@ -3,6 +3,7 @@
 from typing import Any
 
 from shardex.clock import get_monotonic_s
+from shardex.gateway.heartbeat import LoopMeter
 from shardex.gateway.prober import ServiceProber
 from shardex.gateway.scheduler.context_limits import ContextLimits
 from shardex.gateway.scheduler.engine import Engine
@@ -15,6 +16,7 @@ MAX_FAILURE_AGE_S = 10.0  # Only a request shows that a member has recovered, an
 
 class SchedulerStatus:
     def __init__(self, node: Node, engine: Engine) -> None:
+        self.loop_meter = LoopMeter()
         self._node = node
         self._engine = engine
         self._context_limits = ContextLimits(node.registry, engine.auditor.judges.status)

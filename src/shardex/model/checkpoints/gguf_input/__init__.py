@@ -1,5 +1,5 @@
 """GGUF files as a publisher's input.
 
-`directory.py` writes the small files of a Hugging Face directory, with a link to the GGUF file in place of the weights.
+`gguf_directory.py` writes a Hugging Face directory's small files, and a link to the GGUF file in place of the weights.
 `tensors.py` reads that file under the Hugging Face names, on demand, so the weights are never copied.
 """

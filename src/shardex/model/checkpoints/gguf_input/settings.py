@@ -21,6 +21,9 @@ _ARCHITECTURES: dict[str, tuple[str, dict[str, Any]]] = {
     "qwen3moe": ("qwen3_moe", {"norm_topk_prob": True}),
     "gpt-oss": ("gpt_oss", {"quantization_config": {"quant_method": "mxfp4"}}),
     "glm4moe": ("glm4_moe", {"attention_bias": True}),
+    "qwen35": ("qwen3_5_text", {}),
+    "qwen35moe": ("qwen3_5_moe_text", {}),
+    "qwen3next": ("qwen3_5_moe_text", {}),  # The same model, and GGUF separates its projections as Qwen3.5 does.
 }
 _SETTING_NAMES = {
     "context_length": "max_position_embeddings",
@@ -40,6 +43,12 @@ _SETTING_NAMES = {
     "expert_group_count": "n_group",
     "expert_group_used_count": "topk_group",
     "leading_dense_block_count": "first_k_dense_replace",
+    "expert_shared_feed_forward_length": "shared_expert_intermediate_size",
+    "full_attention_interval": "full_attention_interval",
+    "ssm.conv_kernel": "linear_conv_kernel_dim",
+    "ssm.state_size": "linear_key_head_dim",
+    "ssm.group_count": "linear_num_key_heads",
+    "ssm.time_step_rank": "linear_num_value_heads",
 }
 _ROPE_NAMES = {
     "rope.scaling.type": "rope_type",
@@ -49,6 +58,7 @@ _ROPE_NAMES = {
     "rope.scaling.yarn_beta_slow": "beta_slow",
     "rope.scaling.yarn_truncate": "truncate",
 }
+_EXPERT_COUNT_NAMES = ("num_experts", "num_local_experts", "n_routed_experts")
 _LLAMA3_SCALING = {"rope_type": "llama3", "low_freq_factor": 1.0, "high_freq_factor": 4.0}
 
 
@@ -74,10 +84,16 @@ def create_settings(model: GgufModel) -> dict[str, Any]:
     }
     settings.setdefault("num_key_value_heads", settings["num_attention_heads"])
     head_size = settings.setdefault("head_dim", settings["hidden_size"] // settings["num_attention_heads"])
-    if (rotary_size := values.pop("rope.dimension_count", head_size)) != head_size:
+    if (rotary_size := values.pop("rope.dimension_count", head_size)) != head_size or family.recurrent_projections:
         settings["partial_rotary_factor"] = rotary_size / head_size
+    if family.recurrent_projections:
+        settings["linear_value_head_dim"] = values.pop("ssm.inner_size") // settings["linear_num_value_heads"]
+        values.pop("rope.dimension_sections", None)  # In text, the position IDs among which they select are equal.
+        if flags := values.pop("attention.recurrent_layers", [])[: settings["num_hidden_layers"]]:
+            settings["layer_types"] = ["linear_attention" if flag else "full_attention" for flag in flags]
     if family.expert_names:
-        settings["n_routed_experts" if family.has_sigmoid_router else "num_local_experts"] = values.pop("expert_count")
+        count_name = next(each for each in _EXPERT_COUNT_NAMES if each in family.defaults)
+        settings[count_name] = values.pop("expert_count")
     rope = {setting: values.pop(key) for key, setting in _ROPE_NAMES.items() if key in values}
     if divisors := model.tensors.get(ROPE_DIVISORS_NAME):  # `check_rope_divisors` verifies this guess.
         rope = _LLAMA3_SCALING | {"factor": float(divisors.data.max()), "original_max_position_embeddings": 8192}

@@ -17,8 +17,8 @@ _SPACES = r"\s*[\r\n]+|\s+(?!\S)|\s+"
 _GPT2_PATTERN = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+"
 
 
-def _create_pattern(digits: str) -> str:
-    return rf"{_SUFFIXES}|{_PREFIX}\p{{L}}+|{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n]*|{_SPACES}"
+def _create_pattern(digits: str, letters: str = r"\p{L}") -> str:
+    return rf"{_SUFFIXES}|{_PREFIX}[{letters}]+|{digits}| ?[^\s{letters}\p{{N}}]+[\r\n]*|{_SPACES}"
 
 
 def _create_cased_pattern(digits: str, suffix: str) -> str:
@@ -41,6 +41,7 @@ _SCHEMES = {
     "smollm": _Scheme((r"\p{N}", _GPT2_PATTERN)),
     "qwen2": _QWEN_SCHEME,
     "deepseek-r1-qwen": _QWEN_SCHEME,
+    "qwen35": _Scheme((_create_pattern(r"\p{N}", r"\p{L}\p{M}"),), is_nfc=True),
     "llama-bpe": _Scheme((_create_pattern(r"\p{N}{1,3}"),), ignores_merges=True, adds_bos=True),
     "glm4": _Scheme((_create_pattern(r"\p{N}{1,3}"),), ignores_merges=True),
     "tekken": _Scheme((_create_cased_pattern(r"\p{N}", ""),), ignores_merges=True, adds_bos=True),

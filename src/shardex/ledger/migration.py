@@ -1,12 +1,15 @@
-"""Converts batches of format versions 1 to 3. Logs and segments are immutable, so that happens when they are read.
+"""Converts the values of format versions 1 to 3 that `accounting.migration` cannot rewrite, whenever they are read.
 
-Versions 2 and 3 stored a `Batch` as it is, so it and its parts may only gain trailing fields with defaults.
+- Logs and segments are immutable, so their batches keep the version that wrote them. Versions 2 and 3 stored a `Batch`
+  as it is, so it and its parts may only gain trailing fields with defaults.
+- A segment's header, a value's stamp and the revision offset are the same in all versions. `store backup` reads the
+  last two before the migration has run.
 """
 
 from msgspec import Struct
 
 from shardex.ledger import batch as current
-from shardex.ledger.encoding import decode_value, set_current_version
+from shardex.ledger.encoding import EARLIER_FORMAT_VERSIONS, FORMAT_VERSION, ValueT, decode_value
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome, RequestRecord, Resolution
 
@@ -73,10 +76,20 @@ class Version1Batch(Struct, array_like=True):
     carried_checks: list[_OpenCheck]
 
 
+def set_current_version(encoded: bytes) -> bytes:
+    """Make a value of an earlier version decodable. The caller must decode it with that version's type."""
+    return FORMAT_VERSION + encoded[1:] if encoded.startswith(EARLIER_FORMAT_VERSIONS) else encoded
+
+
+def decode_any_version(encoded: bytes, value_type: type[ValueT]) -> ValueT:
+    """The caller knows that `value_type` is the type of `encoded` in its version."""
+    return decode_value(set_current_version(encoded), value_type)
+
+
 def decode_earlier_batch(encoded: bytes) -> current.Batch:
     if not encoded.startswith(VERSION_1):
-        return decode_value(set_current_version(encoded), current.Batch)
-    batch = decode_value(set_current_version(encoded), Version1Batch)
+        return decode_any_version(encoded, current.Batch)
+    batch = decode_any_version(encoded, Version1Batch)
     return current.Batch(
         batch.closed_writer_id,
         batch.withdrawals,

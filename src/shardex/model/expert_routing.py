@@ -27,26 +27,26 @@ def hash_choices(positions: Array, expert_indices: Array) -> Array:
     return hashes
 
 
-def hash_rows(choices: Array, first_position: int = 0) -> Array:
+def hash_rows(choices: Array) -> Array:
     """Return the XOR of each position's hashes. The last two axes of `choices` are position and rank."""
-    positions = np.arange(first_position, first_position + choices.shape[-2])[:, None]
+    positions = np.arange(choices.shape[-2])[:, None]
     hashes: Array = np.bitwise_xor.reduce(hash_choices(positions, choices), -1)
     return hashes
 
 
-def extend_digests(digests: bytearray, input_digests: Array, choices: Array, first_position: int) -> None:
-    """Replace the rows of `digests` from `first_position` on.
+def extend_digests(digests: bytearray, input_digests: Array, hashes: Array, first_position: int) -> None:
+    """Replace the rows of `digests` from `first_position` on. The axes of both arrays are (position, layer).
 
-    The axes of `input_digests` are (position, layer), and those of `choices` are (layer, position, rank).
+    A row is one integer here, because each call of NumPy takes 10 µs once a pass has evicted the processor's caches.
     """
-    rows = np.hstack([input_digests, hash_rows(choices, first_position).T])
-    columns = slice(max(input_digests.shape[1] - 1, 0), -1)
-    row_size_bytes = rows.shape[1] * DIGEST_DTYPE.itemsize
+    input_count, count = input_digests.shape[1], input_digests.shape[1] + hashes.shape[1]
+    accumulated_mask = (1 << 64 * (count - 1)) - (1 << 64 * max(input_count - 1, 0))
+    row_size_bytes = count * DIGEST_DTYPE.itemsize
     del digests[first_position * row_size_bytes :]
-    if first_position:
-        rows[0, columns] ^= np.frombuffer(digests[-row_size_bytes:], DIGEST_DTYPE)[columns]
-    rows[:, columns] = np.bitwise_xor.accumulate(rows[:, columns])
-    digests += rows.tobytes()
+    row = int.from_bytes(digests[-row_size_bytes:], "little")
+    for input_row, hash_row in zip(input_digests, hashes, strict=True):
+        row = row & accumulated_mask ^ int.from_bytes(input_row.tobytes() + hash_row.tobytes(), "little")
+        digests += row.to_bytes(row_size_bytes, "little")
 
 
 def select_largest(logits: Array, count: int) -> Array:
@@ -82,7 +82,7 @@ class Router:
         """Return the digests of all positions; none for a model without experts."""
         digests = bytearray()
         if self.choices:
-            extend_digests(digests, input_digests, np.stack(self.choices), 0)
+            extend_digests(digests, input_digests, hash_rows(np.stack(self.choices)).T, 0)
         return digests
 
 
@@ -90,6 +90,11 @@ def insert_digests(rows: bytes, row_count: int, digests: bytes | bytearray, suff
     """Insert an equal part of `digests` into each row, before its final `suffix_size_bytes`."""
     if not row_count or not digests:
         return rows
-    content, inserted = (np.frombuffer(each, np.uint8).reshape(row_count, -1) for each in (rows, digests))
-    offset = content.shape[1] - suffix_size_bytes
-    return np.hstack([content[:, :offset], inserted, content[:, offset:]]).tobytes()
+    row_size_bytes, size_bytes = len(rows) // row_count, len(digests) // row_count
+    parts: list[bytes | bytearray] = []
+    start = 0
+    for index in range(row_count):
+        stop = (index + 1) * row_size_bytes - suffix_size_bytes
+        parts += rows[start:stop], digests[index * size_bytes : (index + 1) * size_bytes]
+        start = stop
+    return b"".join([*parts, rows[start:]])
