@@ -83,6 +83,15 @@ async def test_stream_that_is_open_at_the_end_counts_by_its_next_deadline(
     assert (report.open_count, report.failed_count, report.on_time_count) == (1, 0, on_time_count)
 
 
+async def test_stream_that_is_silent_at_the_end_has_failed(monkeypatch, gateway):
+    monkeypatch.setattr(load_client, "TOKEN_DEADLINE_S", 60)
+    monkeypatch.setattr(load_client, "MAX_SILENCE_S", 0)
+    gateway.engine.scripts = [[1, BLOCK, 2]]
+    target = LoadTarget([gateway.url], API_KEYS["alice"], [TargetModel(MODEL_NAME, 1024, 8192)])
+    report = summarize_run(LoadRun(await send_arrivals(target, [ARRIVAL], end_s=0.5), 0, {}, 0, 0), 1, 0, [], [])
+    assert (report.open_count, report.failed_count, report.on_time_count) == (0, 1, 0)
+
+
 async def test_account_and_gateway_follow_from_the_schedule(gateway):
     urls = [gateway.url, gateway.url.replace("127.0.0.1", "localhost")]
     target = LoadTarget(urls, "", create_target().models, account_keys=[API_KEYS["alice"], API_KEYS["bob"]])

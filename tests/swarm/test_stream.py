@@ -1,5 +1,6 @@
 import asyncio
 import struct
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
@@ -27,6 +28,9 @@ class RecordingTransport(asyncio.Transport):
 
     def writelines(self, parts):
         self.writes.append(b"".join(parts))
+
+    def get_extra_info(self, name, default=None):
+        return mock.Mock()
 
     def abort(self):
         pass

@@ -16,9 +16,10 @@ import msgspec
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, ShardexError, UnavailableError
 from shardex.tasks import run_together
-from shardex.transport.sockets import CONNECT_TIMEOUT_S, LOOKUP_TIMEOUT_S
+from shardex.transport.sockets import CONNECT_TIMEOUT_S, LOOKUP_TIMEOUT_S, enable_keepalive
 
 HEDGE_DELAY_S = 2.0
+KEEPALIVE_IDLE_S = 2  # A request at a gateway whose machine has rebooted resumes after this long.
 PROBE_INTERVAL_S = 5.0
 PROBE_TIMEOUT_S = 20.0
 READ_TIMEOUT_S = 300.0
@@ -51,13 +52,14 @@ def create_tls_context(authority_pem: str) -> ssl.SSLContext:
     return context
 
 
-def reset_on_close(connection: socket.socket) -> None:
-    """Otherwise the kernel still delivers an abandoned request when a partition ends, and the account pays for it."""
+def configure_client_socket(connection: socket.socket) -> None:
+    enable_keepalive(connection, KEEPALIVE_IDLE_S)
+    # Without a reset on close, the kernel delivers an abandoned request when a partition ends, and the account pays.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
-    reset_on_close(connection := socket.socket(*address_info[:3]))
+    configure_client_socket(connection := socket.socket(*address_info[:3]))
     return connection
 
 

@@ -7,6 +7,7 @@ The proxy, `shardex chat` and the load generator share this, and each brings its
   the rest could not take their load.
 - A lost machine closes no connection. So a gateway that has sent nothing for HANG_TICK_COUNT ticks, and owes a probe,
   loses its held requests to the others. Young requests have no slack for that wait, and leave sooner.
+- A rebooted machine answers probes, so each client enables TCP keepalive, which resets its former connections.
 - The other gateways of its site may be lost too. So an interrupted request prefers one that has just sent something.
 - A new request tries each gateway once, and gives up after MAX_REFUSAL_COUNT answers of 503. An interrupted one keeps
   trying for as long as its stream is held.

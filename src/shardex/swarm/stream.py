@@ -22,6 +22,7 @@ from shardex.files import skip_bytes
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
 from shardex.swarm.buffers import BufferPool
 from shardex.swarm.messages import Chunk, LinkMessage
+from shardex.transport.sockets import enable_keepalive
 
 logger = logging.getLogger(__name__)
 
@@ -116,6 +117,7 @@ class FrameStream(asyncio.BufferedProtocol):
         else:
             self._transport = cast(asyncio.Transport, transport)
             self._transport.set_write_buffer_limits(high=0)
+            enable_keepalive(transport.get_extra_info("socket"))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(exc or "closed by the peer")

@@ -26,6 +26,7 @@ FIRST_TOKEN_DEADLINE_S = 2.0
 TOKEN_DEADLINE_S = 0.2
 LATE_RESPONSE_TIMEOUT_S = 30.0  # How long after its last deadline a response is abandoned.
 MIN_PAUSE_S = 1.5  # Between two tokens.
+MAX_SILENCE_S = 12.0  # A gateway sends a comment every 10 s, so a stream that is silent for longer has hung.
 MAX_OPEN_REQUEST_COUNT = 8192  # Per client process; further arrivals fail unsent.
 
 Outcome = Literal["completed", "open", "refused", "failed"]  # The client closes an open stream when a steady run ends.
@@ -172,6 +173,7 @@ class _Exchange:
         self._scheduled_s = scheduled_s
         self._token_ids: list[int] = []
         self._token_received_s = 0.0  # Of the latest one.
+        self._bytes_received_s = 0.0  # Of the latest ones.
         self._has_paused = False
         self._joiner = EventJoiner(target.is_resuming)
         self._error_body = b""
@@ -189,7 +191,8 @@ class _Exchange:
                 self._record_error_response(status)
         except (ConnectError, DisconnectedError, httptools.HttpParserError, TimeoutError, msgspec.DecodeError) as error:
             result.outcome, result.error = "failed", type(error).__name__
-            if isinstance(error, TimeoutError) and self._token_ids and close_s < deadline_s + LATE_RESPONSE_TIMEOUT_S:
+            is_closed = isinstance(error, TimeoutError) and close_s < deadline_s + LATE_RESPONSE_TIMEOUT_S
+            if is_closed and self._token_ids and self._get_elapsed_s() < self._bytes_received_s + MAX_SILENCE_S:
                 result.outcome, result.error = "open", ""
                 deadline_s = self._model.get_deadline_s(len(self._token_ids))
         result.token_ids, result.interruption_count = tuple(self._token_ids), self._joiner.interruption_count
@@ -216,7 +219,7 @@ class _Exchange:
         result, joiner, error_parts = self._result, self._joiner, []
 
         def handle_body(status: int, received: bytes) -> None:
-            gateway.silent_tick_count = 0
+            gateway.silent_tick_count, self._bytes_received_s = 0, self._get_elapsed_s()
             if status == 200:
                 self._handle_events(joiner.add_bytes(received))
             else:

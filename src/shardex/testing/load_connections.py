@@ -12,7 +12,7 @@ from typing import cast
 
 import httptools
 
-from shardex.cluster.api_client import reset_on_close
+from shardex.cluster.api_client import configure_client_socket
 from shardex.proxy.gateways import ConnectError, DisconnectedError
 
 CONNECT_TIMEOUT_S = 5.0
@@ -82,7 +82,7 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        reset_on_close(transport.get_extra_info("socket"))
+        configure_client_socket(transport.get_extra_info("socket"))
         self._parser = httptools.HttpResponseParser(self)
         self._ended: asyncio.Future[int] | None = None
 

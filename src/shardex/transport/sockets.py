@@ -18,6 +18,8 @@ CONNECT_TIMEOUT_S = 5.0  # Excludes the lookup.
 LOOKUP_TIMEOUT_S = 30.0  # glibc gives each of three name servers two tries of 5 s.
 STALE_ANSWER_DELAY_S = 1.0  # After this, a name's previous addresses are used, as in RFC 8767.
 NEXT_ADDRESS_DELAY_S = 0.25  # RFC 8305.
+DEAD_PEER_TIMEOUT_S = 20
+KEEPALIVE_IDLE_S = 4
 MAX_REMEMBERED_NAME_COUNT = 1024
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 
@@ -28,6 +30,18 @@ _answers: collections.OrderedDict[str, list[str]] = collections.OrderedDict()
 def get_family(host: str) -> socket.AddressFamily:
     """`host` is an IP address."""
     return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+def enable_keepalive(peer_socket: socket.socket, idle_s: int = KEEPALIVE_IDLE_S) -> None:
+    """Make the kernel close a connection whose peer has been unreachable for DEAD_PEER_TIMEOUT_S.
+
+    After `idle_s` without traffic, a probe also draws a reset from a peer or a NAT router that has rebooted.
+    """
+    peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    options = {"TCP_KEEPIDLE": idle_s, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_PEER_TIMEOUT_S * 1000}
+    for name, value in options.items():
+        if hasattr(socket, name):
+            peer_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 async def connect_socket(host: str, port: int) -> socket.socket:

@@ -13,10 +13,10 @@ from typing import NamedTuple, cast
 from shardex.errors import ShardexError, UnavailableError
 from shardex.transport.handshake_pool import HandshakePool
 from shardex.transport.observation import OBSERVATION_REQUEST, Observer
+from shardex.transport.sockets import enable_keepalive
 from shardex.trust.identity import Role
 
 HANDSHAKE_TIMEOUT_S = 20.0
-DEAD_PEER_TIMEOUT_S = 20
 APPLICATION_PROTOCOL = "shardex/4"
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
@@ -49,18 +49,6 @@ def create_context(credentials: Credentials, is_server: bool, allow_anonymous: b
     if credentials.certificate_path:
         context.load_cert_chain(credentials.certificate_path)
     return context
-
-
-def _configure_socket(peer_socket: socket.socket) -> None:
-    """Make the kernel close a connection whose peer has been unreachable for DEAD_PEER_TIMEOUT_S.
-
-    The frequent probes also draw a reset from a peer that has rebooted, so that it is redialled within seconds.
-    """
-    peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    options = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_PEER_TIMEOUT_S * 1000}
-    for name, value in options.items():
-        if hasattr(socket, name):
-            peer_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 class TlsStream(asyncio.Protocol):
@@ -110,7 +98,7 @@ class TlsStream(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "TLS handshake timed out")
         self.peer_host = (transport.get_extra_info("peername") or [""])[0]
-        _configure_socket(transport.get_extra_info("socket"))
+        enable_keepalive(transport.get_extra_info("socket"))
         self.data_received(b"")
 
     def connection_lost(self, error: Exception | None) -> None:
