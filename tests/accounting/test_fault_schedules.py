@@ -150,7 +150,7 @@ class Scenario:
     def draw_outcome(self, job):
         is_cheating = job.signed_receipt.receipt.member_id == MEMBER_IDS[0] and len(self.outcomes) > 400
         weights = [90, 30 * is_cheating, 2, 3, 2]
-        return self.generator.choices(list(Outcome), weights)[0]
+        return self.generator.choices([each for each in Outcome if each != Outcome.UNDECIDED], weights)[0]
 
     async def kill_gateway(self, duration_s):
         index = self.generator.randrange(len(self.gateways))

@@ -16,6 +16,7 @@ def run_check(generator):
     indices = range(block_count)
     drawn_index, has_outer_edges = generator.choice(indices), generator.random() < 0.6
     wrong_indices = {index for index in indices if generator.random() < 0.25}
+    ill_conditioned_indices, undecided = {index for index in indices if generator.random() < 0.1}, set()
     availability, unreachable_share, is_unreachable = generator.random(), generator.choice([0, 0.3]), False
     convicted, suspended, outcomes, loaded, round_index = set(), set(), [], [], 0
     actions, event = policy.CheckPolicy(drawn_index, block_count).run(), None
@@ -34,19 +35,28 @@ def run_check(generator):
                     event, is_unreachable = policy.EdgeState.UNREACHABLE, True
             case policy.JudgeBlocks(span):
                 assert loaded == [span.start, span.stop] and not is_unreachable
-                event = Verdict(not wrong_indices.isdisjoint(span), False, 0.0, "")
-                convicted |= wrong_indices & set(span) if len(span) == 1 else set()
+                is_unverified = len(span) == 1 and span.start in ill_conditioned_indices
+                event = Verdict(not is_unverified and not wrong_indices.isdisjoint(span), is_unverified, 0.0, "")
+                convicted |= set(span) if len(span) == 1 and event.is_mismatch else set()
                 last_span = span
             case policy.SetSuspension(block_indices, True):
                 assert block_indices <= set(last_span) and not wrong_indices.isdisjoint(last_span)
                 suspended |= block_indices
             case policy.SetSuspension(block_indices, False):
                 suspended -= block_indices
+            case policy.SetUndecided(index, True):
+                assert index in ill_conditioned_indices
+                undecided.add(index)
+            case policy.SetUndecided(index, False):
+                assert min(convicted) < index
+                undecided.remove(index)
             case policy.ReadStatus():
                 event = policy.RouteStatus(set(convicted), set(suspended), set(indices))
             case policy.ResolveJob(outcome, has_suspension_check):
                 assert has_suspension_check == bool(suspended)
                 assert (outcome == Outcome.SUSPENDED) == (drawn_index in suspended)
+                assert (outcome == Outcome.UNDECIDED) == (drawn_index in undecided)
+                assert outcome != Outcome.PASSED or drawn_index not in ill_conditioned_indices
                 outcomes.append(outcome)
             case policy.WaitForChange(timeout_s):
                 event, loaded, round_index, is_unreachable = timeout_s, [], round_index + 1, False
@@ -57,7 +67,7 @@ def run_check(generator):
     if drawn_index not in wrong_indices:
         assert outcome != Outcome.CONVICTED
     elif has_outer_edges:
-        assert convicted, "a wrong job ends without any conviction"
+        assert convicted or drawn_index in undecided, "a wrong job ends without any conviction, and is paid"
     return outcome
 
 

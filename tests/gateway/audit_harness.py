@@ -51,6 +51,7 @@ class Member:
     def __init__(self):
         self.withheld_indices = set()
         self.is_wrong = False
+        self.has_ill_conditioned_input = False
         self.reply_delay_s = 0.01
         self.transfer_duration_s = 0.0  # The transport does not count it toward the timeout.
         self.fetch_count = self.running_fetch_count = 0
@@ -320,7 +321,9 @@ class Harness:
         await asyncio.sleep(self.verdict_delay_s)
         if self.is_revoked:
             raise RevokedError("revoked")
-        return Verdict(any(self.members[receipt.block_index].is_wrong for receipt in receipts), False, 0.0, "")
+        members = [self.members[receipt.block_index] for receipt in receipts]
+        is_unverified = any(member.has_ill_conditioned_input for member in members)
+        return Verdict(not is_unverified and any(member.is_wrong for member in members), is_unverified, 0.0, "")
 
 
 def simulate(test_function):

@@ -41,6 +41,7 @@ from shardex.ledger.request_id import parse_request_id
 from shardex.ledger.segment import LoggedRequest, RequestQuery
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
+from shardex.registry.undecided_jobs import create_job_key, create_undecided_job_table, group_jobs_by_member
 from shardex.shared_query import SharedQuery
 from shardex.store.interface import Selector, Snapshot, Store
 from shardex.store.table import Table
@@ -73,6 +74,7 @@ class LedgerReader:
         self._convictions = convictions
         self._suspensions = suspensions
         self._disputes = create_dispute_table(store)
+        self._undecided_jobs = create_undecided_job_table(store)
         self._history = history
         self._load_lock = asyncio.Lock()
         self._load_count = 0
@@ -142,7 +144,10 @@ class LedgerReader:
         """Return the latest retained requests that a member taints, newest first."""
         await self._refresh_member_states()
         requests: dict[str, views.TaintedRequest] = {}
-        if any(member_id in table.rows for table in (self._convictions, self._suspensions, self._disputes)):
+        tables = self._convictions, self._suspensions, self._disputes
+        if any(member_id in each.rows for each in tables) or member_id in group_jobs_by_member(
+            self._undecided_jobs.rows
+        ):
             async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id), on_lost_segment):
                 record = logged.record
                 if not record.is_screen and self._is_suspect(member_id, record):
@@ -211,12 +216,15 @@ class LedgerReader:
         """A dispute does not taint the requests that began after it, because their edges were witnessed."""
         if member_id in self._convictions.rows or member_id in self._suspensions.rows:
             return True
+        receipts = (job.signed_receipt.receipt for job in record.jobs)
+        if any(each.member_id == member_id and create_job_key(each) in self._undecided_jobs.rows for each in receipts):
+            return True
         dispute = self._disputes.rows.get(member_id)
         return bool(dispute and parse_request_id(record.request_id).created_at_ms <= 1000 * dispute.readmitted_at_s)
 
     async def _refresh_member_states(self) -> None:
         await self._suspensions.refresh()  # First, so that a suspension that becomes a conviction is seen as either.
-        await self._disputes.refresh()
+        await asyncio.gather(self._disputes.refresh(), self._undecided_jobs.refresh())
         await self._convictions.refresh()
 
     async def _get_state(self) -> _LoadedLedger:

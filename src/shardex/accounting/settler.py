@@ -19,6 +19,7 @@ from shardex.errors import TooLargeError, UnavailableError
 from shardex.ledger.accounts import Account
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
+from shardex.registry.undecided_jobs import create_undecided_job_table, group_jobs_by_member
 from shardex.store.interface import ROLLBACK_KEY, Selector, Snapshot, Store
 from shardex.store.table import Table, Transaction
 
@@ -70,6 +71,7 @@ class Settler:
         self._convictions = convictions
         self._suspensions = suspensions
         self._disputes = create_dispute_table(store)
+        self._undecided_jobs = create_undecided_job_table(store)
         self._dispute_payers = dispute_payers
         self._settler_id = settler_id
         self._state: LedgerState | None = None  # Equal to the checkpoint at `_summary_revision`.
@@ -140,8 +142,10 @@ class Settler:
         await self._suspensions.refresh()
         self._suspensions.add_mirror_condition(transaction)
         self._suspended_member_ids = set(self._suspensions.rows)
-        await self._disputes.refresh()
+        await asyncio.gather(self._disputes.refresh(), self._undecided_jobs.refresh())
         disputed_jobs = {member_id: row.get_jobs_by_ticket() for member_id, row in self._disputes.rows.items()}
+        for member_id, jobs in group_jobs_by_member(self._undecided_jobs.rows).items():
+            disputed_jobs[member_id] = jobs | disputed_jobs.get(member_id, {})
         held_member_ids = self._suspended_member_ids | self._dispute_payers.complete_jobs(disputed_jobs)
         await self._convictions.refresh()
         self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.

@@ -30,7 +30,9 @@ class ExcuseCause(enum.Enum):
     LOST_EDGE = "lost_edge"  # No gateway and no member supplies it.
     REVOKED_MODEL = "revoked_model"
     CONVICTED_MEMBER = "convicted_member"  # The conviction has voided the job's credit.
-    EXPLAINED_SPAN = "explained_span"  # Another member of a mismatched span is convicted.
+    EXPLAINED_SPAN = (
+        "explained_span"  # Another member of a mismatched span, or an undecided job's sender, is convicted.
+    )
     LIFTED_SUSPENSION = "lifted_suspension"
 
 
@@ -73,6 +75,14 @@ class SetSuspension:
 
 
 @dataclasses.dataclass(frozen=True)
+class SetUndecided:
+    """An undecided job is tainted and does not settle, and its member's next jobs are all drawn."""
+
+    block_index: int
+    is_undecided: bool
+
+
+@dataclasses.dataclass(frozen=True)
 class ReadStatus:
     """Result: the current RouteStatus."""
 
@@ -107,6 +117,7 @@ Action = (
     | JudgeBlocks
     | WitnessMembers
     | SetSuspension
+    | SetUndecided
     | ReadStatus
     | ResolveJob
     | ReleaseWindows
@@ -127,6 +138,13 @@ class RouteStatus(NamedTuple):
         """Return whether a conviction explains a span's mismatch. Its last block's inherited rows are not judged."""
         has_inherited_rows = not self.inherited_indices.isdisjoint(sorted(block_indices)[:-1])
         return has_inherited_rows or not self.convicted_indices.isdisjoint(block_indices)
+
+
+def select_outcome(verdict: Verdict) -> Outcome:
+    """Return the outcome of a job that was judged alone."""
+    if verdict.is_mismatch:
+        return Outcome.CONVICTED
+    return Outcome.UNDECIDED if verdict.has_unverified_token else Outcome.PASSED
 
 
 class CheckPolicy:
@@ -163,6 +181,7 @@ class CheckPolicy:
                 except _UnreachableEdgeError:
                     is_complete = False
             yield from self._lift_suspensions()
+            yield from self._excuse_undecided_jobs()
             if self._drawn_index is not None and self._pending_indices <= self._suspended_indices:
                 outcome, self._drawn_index = self._outcomes.get(self._drawn_index, Outcome.SUSPENDED), None
                 yield ResolveJob(outcome, bool(self._pending_indices))
@@ -221,7 +240,9 @@ class CheckPolicy:
     def _judge_span(self, span: range) -> Generator[Action, Any, None]:
         verdict: Verdict = yield JudgeBlocks(span)
         if len(span) == 1:
-            self._set_outcome(span, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
+            if (outcome := select_outcome(verdict)) == Outcome.UNDECIDED:
+                yield SetUndecided(span.start, True)
+            self._set_outcome(span, outcome)
         else:
             yield WitnessMembers(span)
             if verdict.is_mismatch or verdict.has_unverified_token:  # Its blocks alone may get a verdict.
@@ -257,6 +278,18 @@ class CheckPolicy:
         if indices := self._suspended_indices - self._pending_indices:
             self._suspended_indices -= indices
             yield SetSuspension(indices, False)
+
+    def _excuse_undecided_jobs(self) -> Generator[Action, Any, None]:
+        """A convicted member may have crafted their input, for which no later member must pay."""
+        indices = sorted(index for index, outcome in self._outcomes.items() if outcome == Outcome.UNDECIDED)
+        if not indices:
+            return
+        status: RouteStatus = yield ReadStatus()
+        for index in indices:
+            if index > min(status.convicted_indices, default=index):
+                self._outcomes[index] = Outcome.EXCUSED
+                yield SetUndecided(index, False)
+                yield CountExcuse(ExcuseCause.EXPLAINED_SPAN)
 
     def _list_cleared_indices(self) -> set[int]:
         return {index for index, outcome in self._outcomes.items() if outcome in (Outcome.PASSED, Outcome.SPAN_PASSED)}

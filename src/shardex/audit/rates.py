@@ -15,6 +15,7 @@ MIN_SCREENER_COUNT = 8
 REPLICA_MODE_RATE = 0.08
 SCREEN_MODE_RATE = 0.10
 DISPUTED_MEMBER_RATE = 0.5  # A withholder needs a second failed check, which must take few of its JOB_HORIZON jobs.
+FULLY_DRAWN_JOB_COUNT = 400  # After an undecided check, so that cheating only on such inputs earns nothing more.
 MAX_BUDGETED_SCREEN_RATE = 0.4  # Probation adds screens.
 # Draws are random, so their expected share stays below the budget.
 _BUDGET_UTILIZATION = 0.9

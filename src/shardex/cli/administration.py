@@ -16,6 +16,7 @@ from shardex.node.config import format_address
 from shardex.registry.records import ServiceRecord, Settings
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import lift_suspension
+from shardex.registry.undecided_jobs import group_jobs_by_member
 from shardex.trust.identity import SERVICE_ROLES, SHORT_ID_LENGTH, Role, expand_id, resolve_id
 from shardex.trust.revocation import Revocation, RevocationKind
 
@@ -94,10 +95,12 @@ async def _delete_service(registry: Registry, cluster_path: Path, service: Servi
 
 
 def lift_member_suspension(member_id: str, cluster_path: ClusterOption) -> None:
-    """End a member's suspension and disputes without a verdict: its held credit settles."""
+    """End a member's suspension, disputes and undecided jobs without a verdict: its held credit settles."""
 
     async def lift_member(registry: Registry) -> None:
-        await lift_suspension(registry, expand_id(member_id, {*registry.suspensions.rows, *registry.disputes.rows}))
+        member_ids = {*registry.suspensions.rows, *registry.disputes.rows}
+        member_ids.update(group_jobs_by_member(registry.undecided_jobs.rows))
+        await lift_suspension(registry, expand_id(member_id, member_ids))
 
     run_with_registry(cluster_path, lift_member)
     print(f"Lifted the suspension of {member_id}")

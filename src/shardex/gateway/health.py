@@ -1,5 +1,6 @@
 """Names the cause of each outage or delay that this gateway can observe."""
 
+import collections
 import enum
 import functools
 import time
@@ -14,8 +15,10 @@ from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, Serv
 from shardex.gateway.streams.local import LocalScheduler
 from shardex.node.replication import GetRedundancy
 from shardex.node.runtime import Node
-from shardex.registry.records import OutageCause
+from shardex.registry.records import BlockId, OutageCause
+from shardex.registry.registry import Registry
 from shardex.registry.replicas import list_holders
+from shardex.registry.undecided_jobs import RECENT_UNDECIDED_AGE_S, split_job_key
 from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
 
@@ -40,6 +43,7 @@ class Cause(enum.StrEnum):
     REPLICA_UNRESPONSIVE = enum.auto()
     REPLICA_BACKLOG = enum.auto()
     CHECKS_DELAYED = enum.auto()
+    CHECKS_UNDECIDED = enum.auto()
     SETTLEMENT_STALLED = enum.auto()
     MODEL_UNAVAILABLE = enum.auto()
     COPIES_MISSING = enum.auto()
@@ -170,7 +174,7 @@ class HealthMonitor:
             if not any(problem.models for problem in problems):
                 description += " for a member's evidence, or for its gateway"
             problems.append(Problem(Cause.CHECKS_DELAYED, description + "."))
-        return problems
+        return problems + list_undecided_problems(registry)
 
     def _list_storage_problems(self) -> list[Problem]:
         reports, problems = self._coordinators.responses.values(), []
@@ -211,6 +215,27 @@ class HealthMonitor:
         self.is_store_readable, self._settlement_stall_s = True, overview.settlement_stall_s
         opened_at_s = overview.oldest_check_opened_at_s
         self._oldest_check_age_s = max(0.0, time.time() - opened_at_s) if opened_at_s else 0.0
+
+
+def list_undecided_problems(registry: Registry) -> list[Problem]:
+    """Return one problem for each block of a current model with recent undecided jobs of unconvicted members."""
+    manifests = {manifest.manifest_id: manifest.content for manifest in registry.list_current_manifests()}
+    member_ids: dict[BlockId, list[str]] = collections.defaultdict(list)  # One per job.
+    oldest_s, problems = time.time() - RECENT_UNDECIDED_AGE_S, []
+    for key, row in registry.undecided_jobs.rows.items():
+        is_recent = row.recorded_at_s > oldest_s and row.block.manifest_id in manifests
+        if is_recent and (member_id := split_job_key(key)[0]) not in registry.convictions.rows:
+            member_ids[row.block].append(member_id)
+    for block, block_member_ids in sorted(member_ids.items()):
+        manifest, node_ids = manifests[block.manifest_id], sorted(set(block_member_ids))
+        description = (
+            f"Checks of block {block.block_index} of {manifest.name} left {len(block_member_ids)} jobs of member "
+            f"{_format_node_ids(node_ids)} undecided and unpaid."
+        )
+        if manifest.contract.is_kv_int16:
+            description += f" Publish {manifest.name} again with --kv-dtype float32."
+        problems.append(Problem(Cause.CHECKS_UNDECIDED, description, node_ids, [manifest.name]))
+    return problems
 
 
 def _describe_unavailable_models(models: list[dict[str, Any]]) -> Problem:

@@ -167,6 +167,14 @@ class DisputeRecord(Struct, frozen=True):
         return {check_key.partition("/")[0]: job for check_key, job in self.jobs.items()}
 
 
+class UndecidedJobRecord(Struct, frozen=True, array_like=True, gc=False):
+    """A job on whose input the judge could not tell a wrong output from rounding."""
+
+    block: BlockId
+    recorded_at_s: float
+    job: DisputedJob
+
+
 class LiftRecord(Struct, frozen=True):
     """The checks in which an operator has lifted a member. Its conviction still clears their other members."""
 

@@ -33,6 +33,7 @@ from shardex.registry.records import (
     SuspensionRecord,
     WitnessRecord,
 )
+from shardex.registry.undecided_jobs import create_undecided_job_table
 from shardex.store.blob import get_blob, put_blob
 from shardex.store.interface import Store
 from shardex.store.row_batcher import RowBatcher
@@ -95,6 +96,7 @@ class Registry:
         self.disputes = create_dispute_table(store)
         # By member ID. A conviction or dispute is written before the suspension that it replaces is deleted.
         self.suspensions = Table(store, "suspensions", SuspensionRecord, dependencies=[self.convictions, self.disputes])
+        self.undecided_jobs = create_undecided_job_table(store)
         self.lifts = Table(store, "lifts", LiftRecord)  # By member ID. Only a check with suspensions refreshes it.
         self.witness_periods = Table(store, "witness_periods", WitnessRecord)  # By member ID.
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
@@ -121,6 +123,7 @@ class Registry:
             self.convictions,
             self.suspensions,
             self.disputes,
+            self.undecided_jobs,
             self.witness_periods,
             self.settings,
         ]

@@ -9,6 +9,7 @@ from shardex.errors import NotFoundError
 from shardex.ledger.accounts import DisputedJob
 from shardex.registry.records import DisputeRecord, LiftRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
+from shardex.registry.undecided_jobs import split_job_key
 from shardex.store.table import RowT, Table
 
 # Long enough for a neighbour to restart and supply the edge, which convicts the cheater before its next job.
@@ -98,10 +99,15 @@ async def readmit_member(
 
 
 async def lift_suspension(registry: Registry, member_id: str) -> None:
-    """Remove every cause of the member's suspension and dispute. Each check that caused one then excuses the member."""
+    """Remove the member's undecided jobs, suspension and dispute. Each check that caused one then excuses it."""
     await refresh_suspensions(registry)
+    await registry.undecided_jobs.refresh()
+    job_keys = [key for key in registry.undecided_jobs.rows if split_job_key(key)[0] == member_id]
+    await registry.undecided_jobs.write({}, job_keys)
     if not (check_keys := frozenset(list_check_keys(registry, member_id))):
-        raise NotFoundError(f"member_id={member_id} is not suspended, and has no disputed job")
+        if job_keys:
+            return
+        raise NotFoundError(f"member_id={member_id} is not suspended, and has no disputed or undecided job")
     await registry.lifts.update(member_id, lambda row: LiftRecord(check_keys | row.check_keys if row else check_keys))
     await start_witness_period(registry, member_id)
     await registry.suspensions.delete(member_id)

@@ -39,6 +39,7 @@ from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.releases import Releases
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
 from shardex.gateway.scheduler.auditing.screens import Screeners, load_screen
+from shardex.gateway.scheduler.auditing.undecided_jobs import UndecidedJobs
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.scheduler.pricing import compute_screen_credit
 from shardex.gateway.scheduler.routing.directory import Directory
@@ -112,6 +113,7 @@ class Auditor:
             node.identity,
             self._saved_edges,
             node.data_directory,
+            UndecidedJobs(node.registry, writer),
         )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
@@ -179,6 +181,12 @@ class Auditor:
             add_metric(f"checks_{name}_total", f"Checks that ended as {name}.", get_count)
         self._node.metrics.add_labelled_counter(
             "paused_member_seconds_total", "Time in which members could get no job.", ["cause"], self._paused_times_s
+        )
+        self._node.metrics.add_labelled_counter(
+            "undecided_jobs_total",
+            "Jobs whose check decided nothing.",
+            ["model", "block_index", "member_id"],
+            self._checker.undecided_jobs.counts,
         )
         for cause in ExcuseCause:
             get_count = functools.partial(self._checker.excuse_counts.__getitem__, cause)
@@ -252,6 +260,7 @@ class Auditor:
         self._epochs.close_ticket(state.epoch)
         for index, member in enumerate(state.members):
             member.lag.end_job(state.check_ids.get(index), state.computed_credit)
+            member.fully_drawn_job_count = max(0, member.fully_drawn_job_count - 1)
 
     def start_checks(
         self, attempt: CommittedAttempt, jobs: list[JobRecord], payment: ExpectedPayment | None = None
@@ -353,12 +362,15 @@ class Auditor:
                 await record_witnessed_jobs(self._node.registry, member_id, period)
 
     def _compute_min_rate(self, member: MemberState, computed_credit: int, rates: AuditRates) -> float:
+        if member.fully_drawn_job_count:
+            return 1.0
         min_rate = compute_probation_rate(computed_credit, self._get_stake_credit(member, get_monotonic_s()), rates)
         return max(min_rate, DISPUTED_MEMBER_RATE) if member.is_disputed or member.witnessed_job_count else min_rate
 
     def _get_stake_credit(self, member: MemberState, now_s: float) -> int:
         """Return a lower bound. The ledger's standing is seconds old, and the member's newer jobs all ran here."""
-        return max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
+        credit = max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
+        return max(0, credit - member.undecided_credit)
 
     def _iterate_checked_members(self) -> Iterator[MemberState]:
         yield from self._deferred_members

@@ -18,6 +18,7 @@ from shardex.gateway.scheduler.auditing.evidence import RouteEvidence, compute_o
 from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError
 from shardex.gateway.scheduler.edges import Edge
 from shardex.gateway.scheduler.pricing import compute_screen_credit
+from shardex.ledger.accounts import INTERIM_RECORD_TIMEOUT_S, DisputedJob
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
@@ -70,14 +71,17 @@ class CheckDriver:
         self._readmission_tasks: list[asyncio.Task[None]] = []
         self._is_judging = False
         self._has_unread_suspensions = False
+        self._undecided_jobs: dict[int, DisputedJob] = {}  # As stored, by block index.
+        self._credit_deadline_s = 0.0  # Until then, a later record may change their credit.
         # By the name of the action. `record` precedes this driver.
         self._durations_s = collections.defaultdict(float, record=checker.get_check_age_s(job))
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
         await self._judge_route(is_adopted or self._has_unread_suspensions)
-        while self._has_unread_suspensions:
-            await self._judge_route(is_adopted=True)
+        while self._has_unread_suspensions or await self._update_undecided_jobs():
+            if self._has_unread_suspensions:
+                await self._judge_route(is_adopted=True)
         if self.is_resolved:
             self._checker.close_suspension_check(self._job)
         else:
@@ -168,8 +172,16 @@ class CheckDriver:
                 await self._set_suspensions(block_indices, is_suspended)
                 if is_suspended:
                     self._schedule_readmission(block_indices)
+            case policy.SetUndecided(block_index, True):
+                self._undecided_jobs[block_index] = job = self._checker.create_disputed_job(self._job)
+                self._credit_deadline_s = get_monotonic_s() + INTERIM_RECORD_TIMEOUT_S
+                await self._checker.undecided_jobs.record_job(self._route.model, self._route.receipts[block_index], job)
+            case policy.SetUndecided(block_index, False):
+                del self._undecided_jobs[block_index]
+                await self._checker.undecided_jobs.delete_job(self._route.receipts[block_index])
             case policy.ResolveJob(outcome, has_suspension_check):
-                self._resolve_job(outcome, has_suspension_check or self._has_unread_suspensions)
+                has_suspension_check |= self._has_unread_suspensions or bool(self._undecided_jobs)
+                self._resolve_job(outcome, has_suspension_check)
             case policy.ReleaseWindows():
                 self.release_windows()
             case policy.CountExcuse(cause):
@@ -263,6 +275,20 @@ class CheckDriver:
                     await retry_until_available(update)
                 stored_job = job
             await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _update_undecided_jobs(self) -> bool:
+        """Make their rows equal to the job's latest record. Return False once no other record can follow."""
+        if not self._undecided_jobs:
+            return False
+        can_change, job = self._checker.can_credit_change(self._job), self._checker.create_disputed_job(self._job)
+        for index in [index for index, stored_job in self._undecided_jobs.items() if stored_job != job]:
+            await self._checker.undecided_jobs.update_job(self._route.receipts[index], job)
+            self._undecided_jobs[index], self._credit_deadline_s = job, get_monotonic_s() + INTERIM_RECORD_TIMEOUT_S
+        if can_change and get_monotonic_s() < self._credit_deadline_s:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        else:
+            self._undecided_jobs.clear()
+        return True
 
     async def _read_status(self) -> policy.RouteStatus:
         await retry_until_available(functools.partial(refresh_suspensions, self._registry))

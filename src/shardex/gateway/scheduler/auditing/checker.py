@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.evidence import Evidence
-from shardex.audit.policy import ExcuseCause
+from shardex.audit.policy import ExcuseCause, select_outcome
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError, ShardexError
@@ -20,6 +20,7 @@ from shardex.gateway.scheduler.auditing.judges import Judges
 from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
 from shardex.gateway.scheduler.auditing.screens import Screen, Screeners, run_screen
+from shardex.gateway.scheduler.auditing.undecided_jobs import UndecidedJobs
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest
 from shardex.gateway.scheduler.routing.directory import Directory
@@ -53,7 +54,9 @@ class Checker:
         identity: Identity,
         saved_edges: SavedEdges,
         temporary_directory: Path,
+        undecided_jobs: UndecidedJobs,
     ) -> None:
+        self.undecided_jobs = undecided_jobs
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
         self.excuse_counts: collections.Counter[ExcuseCause] = collections.Counter()
         self.read_fence_conditions = writer.read_fence_conditions
@@ -102,8 +105,11 @@ class Checker:
         except RevokedError:
             self.excuse_job(receipt, ExcuseCause.REVOKED_MODEL)
             return False
-        self.record_outcome(receipt, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
-        return not verdict.is_mismatch
+        outcome, check = select_outcome(verdict), self._writer.get_open_check(get_check_id(receipt))
+        if outcome == Outcome.UNDECIDED and check:
+            await self.undecided_jobs.record_job(model, receipt, self.create_disputed_job(check.job))
+        self.record_outcome(receipt, outcome)
+        return outcome == Outcome.PASSED
 
     async def judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
         """Judge the bytes that this gateway exchanged with a member, and with its predecessors until one is wrong.
@@ -144,6 +150,11 @@ class Checker:
         """Describe any job of the ticket of `job`, which has an open check. All earn the same."""
         check = self._get_open_check(job)
         return DisputedJob(check.job.credit, check.get_payer_id(), check.record_revision)
+
+    def can_credit_change(self, job: JobRecord) -> bool:
+        """Return whether a later record, a confirmation or a reversal may change `create_disputed_job(job)`."""
+        check = self._get_open_check(job)
+        return check.is_interim or bool(check.provisional_request_id)
 
     def list_inherited_indices(self, job: JobRecord) -> set[int]:
         """Return the blocks of the ticket of `job` that inherited outputs from a member that is now convicted."""
@@ -208,6 +219,7 @@ class Checker:
         verdict = await self._judges.judge_job(model, evidence, has_reused_prefix, is_urgent, age_s)
         if verdict.is_mismatch and not evidence.signed_receipt.signature:
             verdict = await self._judge_signed_job(model, evidence, has_reused_prefix)
+        is_random &= select_outcome(verdict) != Outcome.UNDECIDED  # Otherwise it is no draw for P4.
         self._writer.count_checks(replica_check_count=int(is_random), escalation_count=int(not is_random))
         if verdict.is_mismatch:
             self._directory.mark_convicted(member_id)

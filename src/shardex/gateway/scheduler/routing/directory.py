@@ -7,8 +7,10 @@ scheduler of its latest epoch. One that has moved away stays connected until its
 import collections
 import math
 import os
+import time
 from collections.abc import Callable
 
+from shardex.audit.rates import FULLY_DRAWN_JOB_COUNT
 from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
@@ -18,8 +20,16 @@ from shardex.gateway.scheduler.routing.failures import FailureHistory
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.manifest.schema import VerifiedManifest
 from shardex.registry.coverage import Coverage
-from shardex.registry.records import BlockId, DisputeRecord, PartitionRecord, SuspensionRecord, WitnessRecord
+from shardex.registry.records import (
+    BlockId,
+    DisputeRecord,
+    PartitionRecord,
+    SuspensionRecord,
+    UndecidedJobRecord,
+    WitnessRecord,
+)
 from shardex.registry.registry import Registry
+from shardex.registry.undecided_jobs import RECENT_UNDECIDED_AGE_S, split_job_key
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
@@ -45,6 +55,7 @@ class Directory:
         self._trust = trust
         self._node_id = node_id
         self._moved_at_s: dict[BlockKey, float] = {}  # When a holder of each block last came or left.
+        self._undecided_credits: dict[str, int] = {}  # By job key.
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         endpoint.on_request(Ping, self._answer_ping, Role.MEMBER)
@@ -55,7 +66,10 @@ class Directory:
         registry.suspensions.add_listener(self._apply_suspension)
         registry.disputes.add_listener(self._apply_dispute)
         registry.witness_periods.add_listener(self._apply_witness_period)
+        registry.undecided_jobs.add_listener(self._apply_undecided_job)
         trust.add_listener(self._apply_convictions)
+        for key, row in registry.undecided_jobs.rows.items():
+            self._apply_undecided_job(key, row)
         for member_id in registry.ownership.list_owned_ids(node_id):
             self._index_member(self.get_member(member_id))
 
@@ -150,6 +164,17 @@ class Directory:
 
     def _apply_dispute(self, member_id: str, dispute: DisputeRecord | None) -> None:
         self.get_member(member_id).is_disputed = dispute is not None
+
+    def _apply_undecided_job(self, key: str, row: UndecidedJobRecord | None) -> None:
+        member = self.get_member(split_job_key(key)[0])
+        member.undecided_credit -= self._undecided_credits.pop(key, 0)
+        if row:
+            self._undecided_credits[key] = row.job.credit
+            member.undecided_credit += row.job.credit
+            if time.time() < row.recorded_at_s + RECENT_UNDECIDED_AGE_S:
+                member.fully_drawn_job_count = FULLY_DRAWN_JOB_COUNT
+        elif not member.undecided_credit:
+            member.fully_drawn_job_count = 0
 
     def _apply_witness_period(self, member_id: str, period: WitnessRecord | None) -> None:
         member = self.get_member(member_id)

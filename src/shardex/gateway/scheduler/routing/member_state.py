@@ -67,6 +67,8 @@ class MemberState:
         self.witnessed_until_s = 0.0  # Unix time.
         self.witnessed_job_count = 0  # The number of coming jobs that this gateway witnesses, and draws more often.
         self.is_disputed = False
+        self.undecided_credit = 0  # Pending, but no stake: it never settles by itself.
+        self.fully_drawn_job_count = 0  # The number of coming jobs that are all drawn.
         self.is_unresponsive = False
         self.slow_until_s = 0.0
         self.backoff_until_s = 0.0
