@@ -55,6 +55,10 @@ class ConvictedOutputError(UnavailableError):
     """A member was convicted after the request's last record. The output stays unsent, and its charge is reversed."""
 
 
+class InadmissibleOutputError(UnavailableError):
+    """A block's output is outside the manifest's range. The request's prompt may be the cause."""
+
+
 class OutageError(UnavailableError):
     """The store or the coordinators are lost, or cut off from this node. A stream pauses until they return."""
 

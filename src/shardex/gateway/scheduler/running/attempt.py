@@ -26,7 +26,15 @@ from shardex.chain.messages import ExtendJob, FailureCause, JobFailed, StartJob,
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
 from shardex.clock import get_monotonic_s
-from shardex.errors import NotFoundError, OutageError, OverloadedError, ProtocolError, ShardexError, UnavailableError
+from shardex.errors import (
+    InadmissibleOutputError,
+    NotFoundError,
+    OutageError,
+    OverloadedError,
+    ProtocolError,
+    ShardexError,
+    UnavailableError,
+)
 from shardex.gateway.scheduler.committed import CommittedAttempt, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge
 from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
@@ -138,6 +146,10 @@ class Attempt:
         self._timers: dict[int, StepTimer] = {}  # By block index.
         for index in self._hashers.keys() & {index - 1 for index in self._hashers}:
             self._timers[index] = StepTimer(members[index].step_times[ticket.manifest_id, index])
+
+    @property
+    def is_paused(self) -> bool:
+        return self.issued_at_s == math.inf
 
     def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
         """Issue the prompt as one step. The members divide it."""
@@ -333,7 +345,7 @@ class Attempt:
                 member.back_off()
             self._reject_output(edge_index, step.payload, position + token_count)
             self.avoid_suspects(edge_index - 1)
-            raise UnavailableError(  # The model itself may be the cause, so the error names no member.
+            raise InadmissibleOutputError(  # The model itself may be the cause, so the error names no member.
                 f"the output of block_index={edge_index - 1} at position={position} is outside the manifest's range"
             )
         self._hashers[edge_index].update(step.payload)
