@@ -123,6 +123,22 @@ def test_scarce_members_complete_one_chain_first():
     assert counts == {BlockId("model-0", index): 1 for index in range(4)}
 
 
+@pytest.mark.parametrize("member_count", [5, 6, 7])
+def test_holders_of_a_model_without_a_chain_complete_another(member_count):
+    simulation = Simulation([4, 4], member_count).run_for(10)
+    simulation.absent_ids = set(simulation.list_holders("model-0", 1))
+    counts = simulation.run_for(OFFLINE_AFTER_S + 6).count_holders()
+    assert all(counts[BlockId("model-0", index)] for index in range(4))
+    assert simulation.run_for(600).move_count == 1
+
+
+def test_models_keep_their_holders_while_absent_ones_may_return():
+    simulation = Simulation([4, 4], 8).run_for(10)
+    simulation.absent_ids = {*simulation.list_holders("model-0", 1), *simulation.list_holders("model-1", 2)}
+    assert simulation.run_for(LOST_AFTER_S - 10).move_count == 0
+    assert simulation.run_for(600).move_count == 1
+
+
 def test_each_block_gets_a_holder_that_accepts_connections():
     simulation = Simulation([4], 0)
     simulation.add_members(4, is_outbound_only=True)

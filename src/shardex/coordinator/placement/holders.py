@@ -143,6 +143,39 @@ def _cover_unservable_models(slots: list[Slot]) -> None:
                 _move_spare_member(slots, slot, 1)
         else:
             _relieve_large_members(slots, largest_cost, len(empty_slots))
+    _merge_incomplete_models(list(chains.values()))
+
+
+def _merge_incomplete_models(chains: list[list[Slot]]) -> None:
+    """Complete the model that lacks the fewest blocks from the holders of others that have no chain either.
+
+    A model gives up holders only if one of its blocks has none that may soon return.
+    """
+    incomplete_chains = [chain for chain in chains if not all(slot.coverage for slot in chain)]
+    if len(incomplete_chains) < 2:
+        return
+    incomplete_chains.sort(key=lambda chain: sum(not slot.coverage for slot in chain))
+    spares = [(slot, member) for chain in chains for slot in chain for member in list_spare_members(slot, 1)[:1]]
+    for receiver in incomplete_chains:
+        donors = [each for each in incomplete_chains if each is not receiver and not all(slot.holders for slot in each)]
+        stranded = [
+            (slot, member)
+            for chain in reversed(donors)
+            for slot in chain
+            for member in slot.holders
+            if member.record.is_online
+        ]
+        candidates, moves = list(dict.fromkeys(stranded + spares)), []
+        empty_slots = sorted((slot for slot in receiver if not slot.coverage), key=lambda slot: slot.cost, reverse=True)
+        for slot in empty_slots:
+            if candidate := next((each for each in candidates if each[1].can_hold(slot.cost)), None):
+                candidates.remove(candidate)
+                moves.append((*candidate, slot))
+        if len(moves) == len(empty_slots):
+            for donor, member, slot in moves:
+                donor.holders.remove(member)
+                slot.add_holder(member)
+            return
 
 
 def _relieve_large_members(slots: list[Slot], cost: BlockCost, needed_count: int) -> None:
