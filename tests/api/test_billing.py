@@ -415,9 +415,35 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_ag
     (await exchange.wait_for_attempt(1)).emit_tokens(5)
     response = await exchange.read_response()
     assert response.startswith(b"HTTP/1.0 200")
-    assert [record.request_id.encode() in response for record in exchange.final_records] == [False, True]
+    await require_one_request_id(exchange, registry, response)
     assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (5, 5)
+
+
+async def test_answer_whose_member_is_convicted_just_before_its_commit_keeps_its_request_id(exchange, registry):
+    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
+    attempt.members.append(member)
+
+    async def convict_member(stream):
+        member.is_convicted = True
+        await validate_output(stream)
+
+    validate_output = TokenStream._validate_output
+    with mock.patch.object(TokenStream, "_validate_output", convict_member):
+        attempt.emit_tokens(5)
+        (await exchange.wait_for_attempt(1)).emit_tokens(5)
+        response = await exchange.read_response()
+    await require_one_request_id(exchange, registry, response)
+    assert await read_net_credits(exchange, registry) == (5, 5)
+
+
+async def require_one_request_id(exchange, registry, response):
+    """The response of a repeated request names the discarded jobs too, as the ledger does under the same ID."""
+    body = json.loads(response.partition(b"\r\n\r\n")[2])
+    assert [record.client_request_id for record in exchange.final_records] == [body["id"].removeprefix("cmpl-")] * 2
+    assert await read_provisional_charges(exchange, registry) == []
+    request = await create_reader(registry.store, registry, endpoint=None).get_request(body["id"])
+    assert [job["credit"] for job in body["shardex"]["jobs"]] == [job.credit for job in request.jobs] == [0, 5]
 
 
 async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(exchange, registry):

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.gateway.frontend.output import OutputBuffer
+from shardex.gateway.frontend.streaming import EventStream
+from tests.api.harness import MEMBER_ID
 from tests.api.test_billing import exchange, is_remote, script_tool_call, uses_tls  # noqa: F401
 from tests.support import wait_until
 
@@ -67,3 +69,28 @@ async def test_call_that_has_not_begun_is_computed_again_after_a_conviction(monk
     retry.emit_tokens(1)
     response = await exchange.read_response()
     assert b"cheater" not in response and b"honest" in response and response.endswith(b"[DONE]\n\n")
+
+
+@pytest.mark.parametrize("call_count", [1, 2])
+@pytest.mark.parametrize("is_convicted", [False, True])
+async def test_queued_call_is_completed_only_without_a_conviction(monkeypatch, exchange, call_count, is_convicted):  # noqa: F811
+    texts = ['<tool_call>{"name": "add", "arguments": {"x": 1', "}}</tool_call>"] * call_count
+    fields, streams, is_writable = script_tool_call(monkeypatch, texts), [], False
+    attempt = await exchange.start_stream(max_tokens=len(texts), return_token_ids=False, **fields)
+
+    def poll_socket(stream):
+        streams.append(stream)
+        return is_writable
+
+    monkeypatch.setattr("shardex.gateway.frontend.streaming.POLL_INTERVAL_BYTES", 0)
+    monkeypatch.setattr(EventStream, "_poll_socket", poll_socket)
+    attempt.emit_tokens(len(texts) - 1)
+    await wait_until(
+        lambda: streams and sum(each[0].count(b'"arguments":"}"') for each in streams[0]._queue) == call_count
+    )
+    if is_convicted:
+        exchange.frontend.node.trust._convicted_ids.add(MEMBER_ID)
+    is_writable = True
+    response = await exchange.read_response()
+    assert response.count(b'"arguments":"}"') == (0 if is_convicted else call_count)
+    assert (b"a member was convicted" if is_convicted else b"[DONE]") in response.split(b"\n\n")[-2]

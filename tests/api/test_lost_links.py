@@ -24,6 +24,7 @@ from tests.api.test_billing import (  # noqa: F401
     exchange,
     read_net_credits,
     read_provisional_charges,
+    require_one_request_id,
     stall_commit,
     uses_tls,
 )
@@ -141,7 +142,7 @@ async def test_answer_is_not_sent_after_a_conviction_that_only_the_front_end_kno
     convicted_ids.clear()
     attempt.emit_tokens(5)
     response = await exchange.read_response()
-    assert [record.request_id.encode() in response for record in exchange.final_records] == [False, True]
+    await require_one_request_id(exchange, registry, response)
     assert await read_net_credits(exchange, registry) == (5, 5)
 
 

@@ -66,7 +66,7 @@ class History:
 
 class Output:
     error = None
-    may_withhold_tokens = is_in_call = is_withholding = False
+    may_withhold_tokens = is_in_call = is_withholding = has_call_end = False
     stop_token_ids = ()
 
     def __init__(self, stop_count):
@@ -98,7 +98,8 @@ class SlowStream:
     def stop_pausing(self):
         self._is_paused = lambda: False
 
-    def send_event(self, events, on_sent):
+    def send_event(self, events, on_sent, guard):
+        assert guard is None, "no choice of this simulation has a tool call"
         self.is_flushed.clear()
         self.queue.append((events, on_sent))
 

@@ -3,7 +3,8 @@
 - A request is validated and encoded once, however many schedulers `Dispatcher` tries.
 - Each choice is a generation of its own, with its own record.
 - The manifest must still be trusted when a token or a finished answer is sent.
-- A non-streamed answer whose member is convicted before it is sent is generated once more, if the account can pay.
+- A non-streamed answer whose member is convicted before it is sent is generated once more, under the same request
+  ID, if the account can pay.
 """
 
 import asyncio
@@ -94,6 +95,8 @@ class _Input:
     selector_options: SelectorOptions | None
     constraint: Constraint | None
     held: HeldRequest | None
+    choices: dict[int, Choice] = dataclasses.field(default_factory=dict)  # The latest of each index.
+    discarded_choices: dict[int, Choice] = dataclasses.field(default_factory=dict)  # At a conviction.
 
     @property
     def cursor(self) -> ResponseCursor | None:
@@ -101,7 +104,7 @@ class _Input:
 
     def create_choice(self, index: int) -> Choice:
         prompt_index, sample_index = divmod(index, self.parameters.n or 1)
-        return Choice(
+        self.choices[index] = choice = Choice(
             self.account_id,
             self.manifest,
             *self.prompts[prompt_index],
@@ -113,6 +116,9 @@ class _Input:
             self.held.create_key(index) if self.held else None,
             self.held is not None and index in self.held.links,
         )
+        if discarded := self.discarded_choices.get(index):
+            choice.inherit_request_id(discarded)
+        return choice
 
 
 @dataclasses.dataclass(slots=True)
@@ -224,6 +230,7 @@ class CompletionRoutes:
                 if held:
                     held.links.clear()
                 if not parameters.stream:
+                    prepared.discarded_choices = dict(prepared.choices)
                     with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
                         return await self._send_response(request, prepared, link)
                 raise

@@ -57,6 +57,7 @@ class OutputBuffer:
         self.is_in_call = False  # A tool call may have begun, at or before the latest token.
         self.is_withholding = False  # The latest token's event carries nothing of it, because it may be part of a call.
         self.has_disclosed_call = False  # An event has carried a call's text, token IDs or log probabilities.
+        self.has_call_end = False  # The latest token's event completes a call.
         self._parameters = parameters
         self._choice = choice
         self._tokenizer = tokenizer
@@ -117,6 +118,7 @@ class OutputBuffer:
             self._reasoning_token_count = len(self.token_ids) + 1
         has_token_details = bool(self._logprobs or self._parameters.return_token_ids)
         self.is_in_call = parser.is_in_call
+        self.has_call_end = any(delta.kind is DeltaKind.CALL_END for delta in deltas)
         self.is_withholding = parser.is_in_call and not (deltas or has_token_details)
         self.has_disclosed_call = parser.has_streamed_call or (parser.is_in_call and has_token_details)
         return deltas

@@ -32,6 +32,8 @@ class ChoiceSink:
         self.written_count = 0  # Those whose events are written.
         self.sent_count = 0  # Those that are charged: it omits a withheld tool call.
         self.on_written: Callable[[], None] | None = None
+        # Its result raises ShardexError if the events that complete a tool call may no longer be written.
+        self.create_call_guard: Callable[[], Callable[[], None]] | None = None
         self.cursor: ChoiceCursor | None = None  # Of a stream that the client may resume.
         self.output = create_output()
         self._create_output = create_output
@@ -39,6 +41,7 @@ class ChoiceSink:
         self._on_first_token = on_first_token
         self._on_end = on_end
         self._events = b""
+        self._has_call_end = False  # In `_events`.
         self._disclosed_count = 0  # What `sent_count` is once `_events` is written.
 
     @property
@@ -71,6 +74,7 @@ class ChoiceSink:
             if not output.is_withholding:
                 self._disclosed_count = token_count
             self._events += output.take_events()
+            self._has_call_end |= output.has_call_end
 
     def withhold_calls(self) -> None:
         if self.output.streams_calls:
@@ -118,12 +122,13 @@ class ChoiceSink:
 
     def _write_events(self, is_last: bool = False) -> None:
         if self._stream and (events := self._events):
-            self._events = b""
+            create_guard = self.create_call_guard if self._has_call_end or is_last else None
+            self._events, self._has_call_end = b"", False
             on_sent = functools.partial(self._count_write, len(self.output.token_ids), self._disclosed_count)
             if self.cursor and not (events := self.cursor.add_id(events, self._disclosed_count + is_last)):
                 on_sent()
             else:
-                self._stream.send_event(events, on_sent)
+                self._stream.send_event(events, on_sent, create_guard() if create_guard else None)
 
     def _count_write(self, written_count: int, sent_count: int) -> None:
         self.written_count, self.sent_count = written_count, sent_count

@@ -25,6 +25,7 @@ KEEPALIVE_INTERVAL_S = 10.0
 PAUSE_POLL_INTERVAL_S = 0.02
 HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
+_Callback = Callable[[], None]
 
 
 class EventStream:
@@ -48,7 +49,7 @@ class EventStream:
         self._transport = request.transport
         self._response = EventStreamResponse()
         self._is_chunked = request.version >= HttpVersion11
-        self._queue: collections.deque[tuple[bytes, Callable[[], None] | None]] = collections.deque()
+        self._queue: collections.deque[tuple[bytes, _Callback | None, _Callback | None]] = collections.deque()
         self._is_direct = False  # The headers were sent, and the queue is empty.
         self._unpolled_size_bytes = 0
         self._written_at_s = -math.inf  # Of the latest direct write, on the event loop's clock.
@@ -101,7 +102,7 @@ class EventStream:
             self._cancel_keepalive()
             last_events = self._get_last_events(task)
             task.cancel()
-            await write_last_bytes(self._request, response, b"".join(event for event, _ in self._queue) + last_events)
+            await write_last_bytes(self._request, response, b"".join(event for event, *_ in self._queue) + last_events)
         except ConnectionError:
             pass  # The client has disconnected.
         finally:
@@ -112,8 +113,13 @@ class EventStream:
             task.cancel()
         return response
 
-    def send_event(self, event: bytes, on_sent: Callable[[], None] | None = None) -> None:
-        """Write or queue `event`. `on_sent` marks output that is charged, and that an abort drops."""
+    def send_event(self, event: bytes, on_sent: _Callback | None = None, guard: _Callback | None = None) -> None:
+        """Write or queue `event`. `on_sent` marks output that is charged, and that an abort drops.
+
+        `guard` may raise ShardexError: now, or just before the queued `event` is written, which aborts the stream.
+        """
+        if guard:
+            guard()
         # Writing to the transport saves waking the handler for every token; see journal/http-layer.md.
         is_direct = self._is_direct and not self._is_paused()
         if is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
@@ -130,12 +136,12 @@ class EventStream:
                 self._is_direct = False
                 self.is_flushed.clear()
                 self._wakeup.set()
-            self._queue.append((event, on_sent))
+            self._queue.append((event, on_sent, guard))
 
     def abort(self, error: Exception) -> None:
         """Drop the queued tokens, and end the stream with `error`."""
         self._error, self._is_direct = self._error or error, False
-        self._queue = collections.deque((event, None) for event, on_sent in self._queue if not on_sent)
+        self._queue = collections.deque((event, None, None) for event, on_sent, _ in self._queue if not on_sent)
         self._wakeup.set()
 
     async def _send_next_event(self) -> None:
@@ -150,10 +156,12 @@ class EventStream:
         elif self._queue[0][1] and self._is_paused():
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
         elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():
-            event, on_sent = self._queue.popleft()
+            event, on_sent, guard = self._queue.popleft()
             try:
                 if on_sent:
                     self._require_sendable()
+                if guard:
+                    guard()
             except ShardexError as error:
                 self.abort(error)
                 return

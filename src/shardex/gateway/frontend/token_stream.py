@@ -84,6 +84,7 @@ class TokenStream:
         """Return once the record is durable. The caller must then resolve `is_sent` of a buffered sink."""
         sink = self.sink
         result: RequestRecord | Exception | None
+        sink.create_call_guard = self._create_call_guard
         self._link.send(self._create_opening(sizes))
         try:
             assert self._result
@@ -104,6 +105,7 @@ class TokenStream:
             for task in self._tasks:
                 task.cancel()
             self._result = result = None  # An error's traceback refers to this frame.
+            sink.create_call_guard = None
         if sink.is_buffered:
             sink.is_sent.add_done_callback(lambda is_sent: self._close(is_sent.result()))
         return record
@@ -276,7 +278,7 @@ class TokenStream:
 
     def _handle_result(self, result: messages.StreamResult) -> None:
         self._on_request_id(result.request_id, False)
-        self.record = result.record
+        self.record = self.choice.result_record = result.record
         if result.failure is None:
             assert result.record
             self._set_result(result.record)
@@ -340,6 +342,18 @@ class TokenStream:
     def _list_member_ids(self) -> list[str]:
         earlier_ids = self.choice.continuation.member_ids if self.choice.continuation else ()
         return sorted({*earlier_ids, *(each for attempt in self._attempts for each in attempt.ticket.member_ids)})
+
+    def _create_call_guard(self) -> Callable[[], None]:
+        """Return a test of the members behind the latest token. Those that an attempt has replaced do not count."""
+        is_convicted = self._trust.is_convicted
+        member_ids = [each for each in self._list_member_ids() if not is_convicted(each)]
+        member_ids += self._attempts[-1].ticket.member_ids if self._attempts else ()
+
+        def require_unconvicted() -> None:
+            if any(map(is_convicted, member_ids)):
+                raise UnavailableError("a member was convicted before its tool call was sent")
+
+        return require_unconvicted
 
     async def _end_output(self, is_complete: bool, queries: Sequence[asyncio.Task[None]] = ()) -> None:
         """`queries` of a lost scheduler may still be validating the output."""

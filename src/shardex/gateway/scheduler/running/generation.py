@@ -134,6 +134,7 @@ class Generation:
             return await billing.commit_record(sink.sent_count, is_interim=False)
         record = await self._charge_buffered_output(billing)
         if self._find_convicted_index() is not None:
+            sink.report_failure(record)
             raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
         return record
 
@@ -182,7 +183,7 @@ class Generation:
             finally:
                 self._withdraw_record = None
         assert self._policy.abort_error
-        await billing.commit_record(0, is_interim=False)
+        self._sink.report_failure(await billing.commit_record(0, is_interim=False))
         raise self._policy.abort_error
 
     async def _run_attempts(self, billing: Billing) -> None:
