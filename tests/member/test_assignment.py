@@ -15,8 +15,9 @@ from tests.support import wait_until
 async def test_member_follows_only_its_latest_epoch(monkeypatch):
     monkeypatch.setattr(assignment, "measure_capacity", mock.Mock())
     follower = assignment.AssignmentFollower(mock.Mock(), worker := mock.Mock())
-    epochs = {"first": Epoch(b"", 5), "second": Epoch(b"", 7), "stale": Epoch(b"", 6), "restored": Epoch(b"new", 2)}
-    for node_id, epoch in epochs.items():
+    epochs = {"first": (b"", 5), "second": (b"", 7), "stale": (b"", 6), "restored": (b"new", 2)}
+    for node_id, (store_id, revision) in epochs.items():
+        epoch = Epoch(store_id, (revision, 1, 1))
         follower._apply_assignment(Assignment(scheduler=SchedulerAssignment(NodeAddress(node_id, "host", 1), epoch)))
     assert [call.args[0].node_id for call in worker.set_scheduler.call_args_list] == ["first", "second", "restored"]
 

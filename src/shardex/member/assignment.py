@@ -172,7 +172,7 @@ class AssignmentFollower:
         """Two coordinators send these, and the mirror of one may be behind."""
         if not scheduler.epoch.is_before(self.scheduler.epoch):
             if scheduler.address != self.scheduler.address:
-                logger.info("scheduler: %s, revision=%d", scheduler.address, scheduler.epoch.revision)
+                logger.info("scheduler: %s, revisions=%s", scheduler.address, scheduler.epoch.revisions)
                 self._worker.set_scheduler(scheduler.address)
             self.scheduler = scheduler
 

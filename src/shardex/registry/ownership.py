@@ -49,7 +49,10 @@ class Ownership:
     def get_epoch(self, member_id: str) -> Epoch:
         record = self._members.rows.get(member_id)
         partition_revision = self._partitions.revisions.get(record.partition_id, 0) if record else 0
-        return Epoch(self._members.store_id, max(self._members.revisions.get(member_id, 0), partition_revision))
+        service_revision = self._services.revisions.get(self.get_scheduler_id(member_id), 0)
+        revisions = self._members.revisions.get(member_id, 0), partition_revision, service_revision
+        store_ids = self._members.store_id, self._partitions.store_id, self._services.store_id
+        return Epoch(b"/".join(store_ids), revisions)
 
     def get_member_ids(self, partition_id: str) -> Set[str]:
         return self._member_ids.get(partition_id, _NO_IDS)

@@ -63,13 +63,15 @@ class CoverageRecord(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Epoch(Struct, frozen=True, array_like=True, gc=False):
-    """Orders the assignments of one member to schedulers."""
+    """Orders the assignments of one member to schedulers, and determines the scheduler's address."""
 
-    store_id: bytes = b""  # Changes when the store loses writes, and so uses revisions again.
-    revision: int = 0
+    store_id: bytes = b""  # Changes whenever the store uses revisions again.
+    # Of the member's row, its partition's and its scheduler's; 0 if one is not mirrored. Each row names the next, and
+    # their mirrors advance separately, so only the first revision that differs says which assignment is later.
+    revisions: tuple[int, int, int] = (0, 0, 0)
 
     def is_before(self, other: "Epoch") -> bool:
-        return self.store_id == other.store_id and self.revision < other.revision
+        return self.store_id == other.store_id and self.revisions < other.revisions
 
 
 class OutageCause(enum.StrEnum):

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.files import open_atomically
-from shardex.store.interface import ROLLBACK_KEY, Export, Selector, Snapshot, Store, split_into_batches
+from shardex.store.interface import RENUMBERING_KEY, ROLLBACK_KEY, Export, Selector, Snapshot, Store, split_into_batches
 from shardex.store.versions import FORMAT_VERSION, FORMAT_VERSION_KEY, decode_format_version, read_format_version
 
 MAGIC = b"shardex backup 1\n"
@@ -59,7 +59,7 @@ async def create_backup(
         await store.transact({LINEAGE_KEY: 0}, {LINEAGE_KEY: secrets.token_bytes(16)})
     async with store.export_entries(path.parent) as export:
         with open_atomically(path) as file:
-            _write_backup(file, (item for item in get_values(export) if item[0] != ROLLBACK_KEY))
+            _write_backup(file, (item for item in get_values(export) if item[0] not in (ROLLBACK_KEY, RENUMBERING_KEY)))
             values = _map_backup(file, path).values
             previous = _read_previous_values(path)
             is_same_store = LINEAGE_KEY not in previous or previous[LINEAGE_KEY] == values.get(LINEAGE_KEY)
@@ -87,8 +87,7 @@ async def restore_backup(store: Store, path: Path, is_rollback: bool = True) -> 
         await store.transact({}, {key: bytes(value) for key, value in batch.items()})
         mapping.madvise(mmap.MADV_DONTNEED)
     puts = {FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION}  # No service uses a store that was empty.
-    if is_rollback:
-        puts[ROLLBACK_KEY] = secrets.token_bytes(16)
+    puts[ROLLBACK_KEY if is_rollback else RENUMBERING_KEY] = secrets.token_bytes(16)
     await store.transact({}, puts, [RESTORE_MARKER_KEY])
     return BackupSummary(len(values), len(mapping))
 

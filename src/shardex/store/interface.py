@@ -14,6 +14,8 @@ BATCH_KEY_COUNT = 1000
 BATCH_SIZE_BYTES = 1 << 20
 # Gets a new random value whenever the store may have lost writes: at a restore, and at `reset-membership`.
 ROLLBACK_KEY = "rollback"
+# Gets a new random value at a restore that has lost no write, because that renumbers the revisions too.
+RENUMBERING_KEY = "renumbering"
 ValueT = TypeVar("ValueT", bytes, memoryview)
 
 

@@ -18,6 +18,7 @@ import msgspec
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store.interface import (
     BATCH_KEY_COUNT,
+    RENUMBERING_KEY,
     ROLLBACK_KEY,
     Entry,
     Selector,
@@ -34,6 +35,7 @@ MAX_UPDATE_ATTEMPT_COUNT = 100
 MIN_REFRESH_INTERVAL_S = 0.2
 MAX_REFRESH_INTERVAL_S = 1.5
 MAX_WATCH_DELAY_S = 0.5  # These two bound a mirror's age when the store's watch misses a write.
+_REUSE_KEYS = (ROLLBACK_KEY, RENUMBERING_KEY)  # One of them changes whenever the store uses revisions again.
 
 
 class Transaction:
@@ -84,7 +86,7 @@ class Table(Generic[RowT]):
         self._write_marker_key = f"{name}/written"  # Rewritten by every write.
         self._delete_marker_key = f"{name}/deleted"  # Rewritten by every deletion.
         self._write_marker_revision = 0
-        self._rollback: Entry | None = None  # Of ROLLBACK_KEY, at the last refresh.
+        self._reuse_entries: dict[str, Entry] = {}  # Of _REUSE_KEYS, at the last refresh.
         self._listeners: list[Callable[[str, RowT | None], None]] = []
         self._watched_marker = (0, 0)  # The revision and the marker's put count of the latest watched write.
         self._is_watched = False  # Whether the watch has neither failed nor stalled since that write.
@@ -96,12 +98,12 @@ class Table(Generic[RowT]):
     @property
     def rollback_revision(self) -> int:
         """The revision at which the store last lost writes, as of the last refresh; 0 if it never did."""
-        return self._rollback.revision if self._rollback else 0
+        return entry.revision if (entry := self._reuse_entries.get(ROLLBACK_KEY)) else 0
 
     @property
     def store_id(self) -> bytes:
-        """A value that changes whenever the store loses writes, as of the last refresh."""
-        return self._rollback.value if self._rollback else b""
+        """A value that changes whenever the store loses writes or is restored, as of the last refresh."""
+        return b"".join(entry.value for entry in self._reuse_entries.values())
 
     async def get(self, key: str) -> RowT | None:
         """Read one row from the store, not from the mirror."""
@@ -219,10 +221,10 @@ class Table(Generic[RowT]):
             self._next_refresh = None  # Later callers cannot share a read that has begun.
             known_revision = self.revision
             snapshot = await self.store.read(
-                Selector(self._write_marker_key, min_revision=known_revision + 1), Selector(ROLLBACK_KEY)
+                Selector(self._write_marker_key, min_revision=known_revision + 1), *map(Selector, _REUSE_KEYS)
             )
             if self._has_lost_writes(snapshot, known_revision):
-                await self._reload_rows(snapshot.entries.get(ROLLBACK_KEY))
+                await self._reload_rows(_get_reuse_entries(snapshot))
             elif await self._wait_for_marker(snapshot):
                 self.revision = max(self.revision, snapshot.revision)
             else:
@@ -230,7 +232,7 @@ class Table(Generic[RowT]):
 
     def _has_lost_writes(self, markers: Snapshot, known_revision: int) -> bool:
         """If the store was replaced or lost writes, revisions prove nothing, even if they have caught up."""
-        return markers.revision < known_revision or markers.entries.get(ROLLBACK_KEY) != self._rollback
+        return markers.revision < known_revision or _get_reuse_entries(markers) != self._reuse_entries
 
     async def _wait_for_marker(self, markers: Snapshot) -> bool:
         """Return whether the mirror includes the write of its marker in `markers`, if that has one."""
@@ -250,11 +252,11 @@ class Table(Generic[RowT]):
         self._watch_progress.set()
         self._watch_progress = asyncio.Event()
 
-    async def _reload_rows(self, rollback: Entry | None) -> None:
+    async def _reload_rows(self, reuse_entries: dict[str, Entry]) -> None:
         async with self._rows_lock:
             snapshot = await self._read_all_rows()
             await self._refresh_dependencies()
-            self.revisions, self._rollback = dict.fromkeys(self.revisions, 0), rollback
+            self.revisions, self._reuse_entries = dict.fromkeys(self.revisions, 0), reuse_entries
             self._watched_marker = (0, 0)
             self._apply_snapshot(snapshot, deleted_keys=None)
 
@@ -341,12 +343,16 @@ class Table(Generic[RowT]):
             raise InvalidInputError(f"table={self.name} key={key} is malformed: {error}") from None
 
 
+def _get_reuse_entries(snapshot: Snapshot) -> dict[str, Entry]:
+    return {key: snapshot.entries[key] for key in _REUSE_KEYS if key in snapshot.entries}
+
+
 async def refresh_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
     """Refresh `tables`, with a single read if none has changed. Their `revision` then stays as it is."""
     revisions = [table.revision for table in tables]
     snapshot = await store.read(
         *(Selector(table._write_marker_key, min_revision=table.revision + 1) for table in tables),
-        Selector(ROLLBACK_KEY),
+        *map(Selector, _REUSE_KEYS),
     )
 
     async def refresh_table(table: Table[Any], revision: int) -> None:

@@ -17,7 +17,7 @@ from shardex.transport.sockets import enable_keepalive
 from shardex.trust.identity import Role
 
 HANDSHAKE_TIMEOUT_S = 20.0
-APPLICATION_PROTOCOL = "shardex/4"
+APPLICATION_PROTOCOL = "shardex/5"
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
 _SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES
