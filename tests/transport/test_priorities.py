@@ -6,6 +6,7 @@ import random
 import pytest
 
 from shardex.errors import UnavailableError
+from shardex.transport.calls import DEADLINE_BYTES_PER_S
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
 from shardex.transport.messages import Message, Priority, Request
@@ -161,6 +162,38 @@ async def test_slow_or_unrequested_transfer_times_out(peer, bytes_per_s, max_res
     with pytest.raises(UnavailableError, match="timeout_s"):
         await connection.call(Exchange(8 * MIB), 5, max_response_size_bytes)
     assert get_time_s() - started_at_s <= 10
+
+
+@use_virtual_clock
+async def test_trickled_reply_ends_at_the_deadline_of_its_size(peer):
+    connection, started_at_s = await peer.connect(2 * MIN_PROGRESS_BYTES_PER_S), get_time_s()
+    with pytest.raises(UnavailableError, match="timeout_s"):
+        await connection.call(Exchange(2 * MIB), 2, 2 * MIB)
+    assert get_time_s() - started_at_s == pytest.approx(2 + 2 * MIB / DEADLINE_BYTES_PER_S, abs=0.5)
+
+
+@use_virtual_clock
+async def test_later_transfers_do_not_extend_an_unanswered_call(peer):
+    connection = await peer.connect()
+    unanswered_call = asyncio.create_task(connection.call(Exchange(delay_s=1000), 2, 100_000))
+    await asyncio.sleep(0.1)
+    assert await connection.call(Exchange(4 * MIB), 2, 4 * MIB) == bytes(4 * MIB)
+    assert unanswered_call.done() and isinstance(unanswered_call.exception(), UnavailableError)
+
+
+@use_virtual_clock
+async def test_deadline_covers_the_earlier_calls_on_a_slow_home_link(peer):
+    connection, sizes_bytes = await peer.connect(), [2 * MIB] * 12 + [100_000]
+    replies = await asyncio.gather(*(connection.call(Exchange(each), 2, each) for each in sizes_bytes))
+    assert list(map(len, replies)) == sizes_bytes
+
+
+@use_virtual_clock
+async def test_oversized_reply_is_refused_at_its_first_chunk(peer):
+    connection = await peer.connect()
+    with pytest.raises(UnavailableError, match="exceeds"):
+        await connection.call(Exchange(8 * MIB), 60, 2000)
+    assert peer.server._transport.sent_bytes < 200_000
 
 
 @pytest.mark.parametrize("exchange", [Exchange(40 * MIB), Exchange(0, bytes(8 * MIB))], ids=["reply", "request"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 from typing import Generic, Protocol, TypeVar, cast
 
 import msgspec
@@ -31,7 +32,10 @@ from shardex.trust.identity import SERVICE_ROLES
 
 MAX_CONCURRENT_CALL_COUNT = 1024
 RESPONSE_BUDGET_BYTES = 32 << 20
+# An untrusted peer's deadline allows this rate for all the bytes of its unanswered calls: a tenth of a home uplink.
+DEADLINE_BYTES_PER_S = 250_000
 _IDLE_ADMISSION_INTERVAL_S = 0.5
+_MAX_RESPONSE_HEADER_SIZE_BYTES = 5  # Of a MessagePack byte string.
 _encoder = msgspec.msgpack.Encoder()
 _EMPTY_BYTES = _encoder.encode(b"")  # Decoded in place of a FileBuffer, to check the type of the response.
 
@@ -40,6 +44,7 @@ _EMPTY_BYTES = _encoder.encode(b"")  # Decoded in place of a FileBuffer, to chec
 class _OutgoingCall:
     reply: asyncio.Future[Reply | Failure | None]
     max_response_size_bytes: int
+    deadline_s: float  # On the event loop's clock. No progress extends the call beyond it.
     timer: asyncio.TimerHandle
     response_buffer: FileBuffer | None = None
     reassembly: Reassembly | None = None
@@ -66,6 +71,7 @@ class Caller:
         self._loop = asyncio.get_running_loop()
         self._calls: dict[int, _OutgoingCall] = {}
         self._last_call_id = 0
+        self._requested_bytes = 0  # The large requests of `_calls`, and their `max_response_size_bytes`.
 
     async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int) -> ResponseT:
         connection, name = self._connection, type(request).__name__
@@ -74,11 +80,14 @@ class Caller:
         self._last_call_id = call_id = self._last_call_id + 1
         encoder = SplicingEncoder()
         transfer = self._send_call(Call(call_id, encoder.encode_request(request), max_response_size_bytes), encoder)
-        if transfer or max_response_size_bytes or connection.peer_role in SERVICE_ROLES:
-            timer = self._loop.call_later(timeout_s, self._expire_call, call_id, self._progress.elapsed_s)
-        else:  # An untrusted peer cannot prolong a small call with a large, slow reply.
-            timer = self._loop.call_later(timeout_s, self.complete_call, call_id, None)
-        self._calls[call_id] = call = _OutgoingCall(self._loop.create_future(), max_response_size_bytes, timer)
+        size_bytes = max_response_size_bytes + (transfer.reserved_bytes if transfer else 0)
+        self._requested_bytes += size_bytes
+        deadline_s = math.inf if connection.peer_role in SERVICE_ROLES else self._loop.time() + timeout_s
+        if size_bytes:  # It may queue behind the transfers of the earlier calls.
+            deadline_s += self._requested_bytes / DEADLINE_BYTES_PER_S
+        timer = self._loop.call_later(timeout_s, self._expire_call, call_id, self._progress.elapsed_s)
+        call = _OutgoingCall(self._loop.create_future(), max_response_size_bytes, deadline_s, timer)
+        self._calls[call_id] = call
         if encoder.buffers:
             call.response_buffer = FileBuffer(encoder.buffers[0].directory)
         reply = None
@@ -87,6 +96,7 @@ class Caller:
         finally:
             call.timer.cancel()
             del self._calls[call_id]
+            self._requested_bytes -= size_bytes
             if transfer:
                 self._sender.cancel_transfer(transfer)
             if type(reply) is not Reply and (transfer or max_response_size_bytes or call.reassembly):
@@ -121,6 +131,8 @@ class Caller:
             return False
         call.reassembly = call.reassembly or Reassembly(chunk, call.response_buffer)
         limit_bytes = self._connection.max_message_size_bytes + call.max_response_size_bytes
+        if call.max_response_size_bytes and self._connection.peer_role not in SERVICE_ROLES:
+            limit_bytes = call.max_response_size_bytes + _MAX_RESPONSE_HEADER_SIZE_BYTES
         if chunk.total_size_bytes > limit_bytes:
             error = UnavailableError(f"response size_bytes={chunk.total_size_bytes} exceeds {limit_bytes}")
             return self.complete_call(call_id, create_failure(call_id, error))
@@ -144,12 +156,10 @@ class Caller:
         return transfer
 
     def _expire_call(self, call_id: int, credited_s: float) -> None:
-        """End a call, or extend it by the progress clock's advance since it read `credited_s`."""
-        elapsed_s = self._progress.elapsed_s
-        if elapsed_s > credited_s:
-            self._calls[call_id].timer = self._loop.call_later(
-                elapsed_s - credited_s, self._expire_call, call_id, elapsed_s
-            )
+        """End a call, or extend it by the progress clock's advance since it read `credited_s`, up to its deadline."""
+        call, elapsed_s = self._calls[call_id], self._progress.elapsed_s
+        if (extension_s := min(elapsed_s - credited_s, call.deadline_s - self._loop.time())) > 0:
+            call.timer = self._loop.call_later(extension_s, self._expire_call, call_id, elapsed_s)
         else:
             self.complete_call(call_id, None)
 

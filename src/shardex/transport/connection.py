@@ -120,10 +120,11 @@ class Connection(TlsStream):
             self._write(output)
 
     async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
-        """Return the peer's response. `max_response_size_bytes` extends the message size limit for this call.
+        """Return the peer's response. `max_response_size_bytes` replaces an untrusted peer's message size limit.
 
         A large request or response is BULK, and a small one CONTROL. `timeout_s` excludes the time in which bulk
-        transfers progress, except in a small call to an untrusted peer without `max_response_size_bytes`.
+        transfers progress. For an untrusted peer, that time is at most what the declared bytes of this and the other
+        unanswered calls take at DEADLINE_BYTES_PER_S, and zero for a small call without `max_response_size_bytes`.
         If `request` contains a FileBuffer, a large response of type bytes is one too.
         """
         return await self._caller.call(request, timeout_s, max_response_size_bytes)

@@ -10,8 +10,10 @@ import asyncio
 import collections
 import contextlib
 import functools
+import itertools
 import math
 from collections.abc import Awaitable, Callable, Collection, Iterator
+from typing import NoReturn
 
 from blake3 import blake3
 
@@ -30,7 +32,6 @@ from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically, run_together
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
 from shardex.transport.messages import Message, Request
 from shardex.trust.identity import Role
 
@@ -38,6 +39,8 @@ FETCH_TIMEOUT_S = 2.0
 HEDGE_BYTES_PER_S = 2e6  # Below a home uplink.
 POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 2.0
+_POLLS_PER_PING = 4
+_MAX_RELAY_DURATION_S = 3600.0  # Far above a member's deadline for its transfers.
 # The time that a member has to connect, from the start of its scheduler or from its assignment.
 MEMBER_REDIAL_TIMEOUT_S = 6.0
 ONLINE_MEMBER_ARRIVAL_TIMEOUT_S = 30.0  # It learns of an assignment with its next trust lease, which lasts 20 s.
@@ -78,7 +81,7 @@ class BackOffMember(Message):
 
 
 def compute_fetch_timeout_s(size_bytes: int) -> float:
-    """The transport does not count the time in which the transfer progresses."""
+    """The transport does not count the time in which the transfer progresses, up to the call's deadline."""
     return FETCH_TIMEOUT_S + size_bytes / HEDGE_BYTES_PER_S
 
 
@@ -198,17 +201,14 @@ class Relay:
             raise BetweenSchedulersError(f"cannot read the row of member_id={member.member_id}: {error}") from None
 
     async def _call_scheduler(self, record: MemberRecord | None, call: RelayCall) -> bytes:
-        """This connection shows no progress while the member transfers, and a paused scheduler may be replaced."""
+        """Only the scheduler knows the member's deadline, so this waits for as long as the scheduler answers."""
         scheduler_id = self._registry.get_scheduler_id(record)
-        request_size_bytes = len(call.request.job.payload) if isinstance(call.request, RunScreen) else 0
-        transfer_s = (request_size_bytes + call.response_size_bytes) / MIN_PROGRESS_BYTES_PER_S
-        timeout_s = call.timeout_s + FETCH_TIMEOUT_S + transfer_s
+        timeout_s = call.timeout_s + _MAX_RELAY_DURATION_S
         task = asyncio.create_task(self.gateways.call(scheduler_id, call, timeout_s, call.response_size_bytes))
+        monitor = asyncio.create_task(self._monitor_scheduler(record, scheduler_id))
         try:
-            while not (await asyncio.wait([task], timeout=POLL_INTERVAL_S))[0]:
-                if self._registry.get_scheduler_id(record) != scheduler_id:
-                    raise UnavailableError("the member's partition has moved")
-            return task.result()
+            await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
+            return task.result() if task.done() else monitor.result()
         except NoRouteError:
             raise
         except UnavailableError as error:
@@ -216,8 +216,19 @@ class Relay:
                 f"scheduler_id={scheduler_id} of member_id={call.member_id}: {error}"
             ) from None
         finally:
-            if not task.cancel() and not task.cancelled():
-                task.exception()  # Otherwise it is logged if this task was cancelled meanwhile.
+            for each in (task, monitor):
+                if not each.cancel() and not each.cancelled():
+                    each.exception()  # Otherwise it is logged if this task was cancelled meanwhile.
+
+    async def _monitor_scheduler(self, record: MemberRecord | None, scheduler_id: str) -> NoReturn:
+        """Raise UnavailableError once the scheduler is replaced, or does not answer."""
+        for poll_count in itertools.count(1):
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if self._registry.get_scheduler_id(record) != scheduler_id:
+                break
+            if poll_count % _POLLS_PER_PING == 0:
+                await self.gateways.call(scheduler_id, ListSessions([]), POLL_TIMEOUT_S)
+        raise UnavailableError("the member's partition has moved")
 
     def _send_to_scheduler(self, member: MemberState, message: Message) -> bool:
         scheduler_id = self.locations.find_scheduler_id(member.member_id)
