@@ -18,6 +18,17 @@ def get_monotonic_s() -> float:
     return time.clock_gettime(_CLOCK_ID)
 
 
+class ClockStepDetector:
+    def __init__(self) -> None:
+        self._wall_offset_s = time.time() - get_monotonic_s()
+
+    def measure_step_s(self) -> float:
+        """Return by how much the wall clock was set forward since the previous call; negative if backward."""
+        previous_offset_s, self._wall_offset_s = self._wall_offset_s, time.time() - get_monotonic_s()
+        step_s = self._wall_offset_s - previous_offset_s
+        return step_s if abs(step_s) >= _MIN_CLOCK_STEP_S else 0.0
+
+
 class LeaseClock:
     """A monotonic clock that also advances by each forward step of the wall clock, up to `max_step_s`.
 
@@ -26,15 +37,12 @@ class LeaseClock:
 
     def __init__(self, max_step_s: float) -> None:
         self._max_step_s = max_step_s
-        self._wall_offset_s = time.time() - get_monotonic_s()
+        self._steps = ClockStepDetector()
         self._step_sum_s = 0.0
 
     def get_time_s(self) -> float:
-        monotonic_s = get_monotonic_s()
-        previous_offset_s, self._wall_offset_s = self._wall_offset_s, time.time() - monotonic_s
-        if (step_s := self._wall_offset_s - previous_offset_s) >= _MIN_CLOCK_STEP_S:
-            self._step_sum_s += min(step_s, self._max_step_s)
-        return monotonic_s + self._step_sum_s
+        self._step_sum_s += min(max(0.0, self._steps.measure_step_s()), self._max_step_s)
+        return get_monotonic_s() + self._step_sum_s
 
 
 def get_tick_delay_s(interval_s: float, time_s: float) -> float:

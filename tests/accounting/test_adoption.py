@@ -8,6 +8,7 @@ from shardex.accounting import adoption, layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.appender import LogAppender
 from shardex.accounting.operations import grant_credit
+from shardex.accounting.overview import OverviewReader
 from shardex.accounting.writer import CARRY_INTERVAL_S, MAX_BATCH_JOB_COUNT
 from shardex.errors import UnavailableError
 from shardex.ledger.batch import get_job_check_id
@@ -82,14 +83,14 @@ async def test_final_check_survives_the_adoption_of_its_provisional_one_and_a_re
 async def test_provisional_check_keeps_its_edges_from_expiring_through_outages(cooperative):
     (gateway,) = await start_gateways(cooperative, 1)
     await gateway.commit_request([replace(create_drawn_job(), is_running=True)], is_interim=True)
-    recorded_at_s, first_writer = time.time(), gateway.writer
+    recorded_at_s, overview = time.time(), OverviewReader(cooperative.store)
     for _ in range(2):
         gateway.task.cancel()
         await asyncio.sleep(100)
-        assert await first_writer.read_oldest_check_time_s() <= recorded_at_s
+        assert (await overview.read_ages()).evidence_age_s >= time.time() - recorded_at_s
         gateway = await cooperative.start_gateway(gateway.gateway_id)
         await asyncio.sleep(5)
-        assert await first_writer.read_oldest_check_time_s() <= recorded_at_s
+        assert (await overview.read_ages()).evidence_age_s >= time.time() - recorded_at_s
 
 
 @simulate

@@ -9,11 +9,14 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from shardex.accounting.overview import OverviewReader
 from shardex.audit.evidence import Evidence
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S, WINDOW_TIMEOUT_S, ExcuseCause
 from shardex.chain.checks import SCREEN_SALT, RunScreen
+from shardex.clock import get_monotonic_s
 from shardex.gateway.scheduler.auditing import auditor, checker
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
+from shardex.gateway.scheduler.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S
 from shardex.gateway.scheduler.auditing.screens import Screen
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.receipt import SignedReceipt, compute_digest
@@ -361,7 +364,66 @@ async def test_check_whose_record_waited_for_the_store_holds_expiry_from_the_end
     await asyncio.sleep(100)  # The request's interim record is stalled meanwhile.
     await request.billing.commit_record(10, is_interim=False)
     await asyncio.sleep(3)  # Until the next overview.
-    assert await gateway.writer.read_oldest_check_time_s() == pytest.approx(ended_at_s, abs=1)
+    ages = await OverviewReader(gateway.store).read_ages()
+    assert time.time() - ages.evidence_age_s == pytest.approx(ended_at_s, abs=1)
+
+
+def step_clock(step_s):
+    get_time_s = time.time
+    return mock.patch.object(time, "time", lambda: get_time_s() + step_s)
+
+
+async def require_evidence_is_kept(harness, ended_at_s):
+    """Await the next expiry. `ended_at_s` is monotonic."""
+    expiries = harness.members[1].expiries
+    expiries.clear()
+    await asyncio.sleep(EXPIRY_INTERVAL_S + 2)
+    assert expiries and all(each.max_age_s > get_monotonic_s() - ended_at_s for each in expiries)
+
+
+@simulate
+async def test_backward_clock_step_discards_no_evidence_of_an_open_check(harness, gateway):
+    await asyncio.sleep(2 * EXPIRY_INTERVAL_S)
+    harness.verdict_delay_s, ended_at_s = 10_000, get_monotonic_s()
+    await gateway.run_request("b")
+    await asyncio.sleep(EXPIRY_MARGIN_S + 30)
+    with step_clock(-3600):
+        await require_evidence_is_kept(harness, ended_at_s)
+
+
+@simulate
+async def test_check_that_opened_while_the_clock_was_ahead_keeps_its_evidence_at_an_adopter(harness, gateway):
+    await harness.start_gateway("adopter")
+    await asyncio.sleep(2 * EXPIRY_INTERVAL_S)
+    harness.verdict_delay_s, ended_at_s = 10_000, get_monotonic_s()
+    with step_clock(3600):
+        await gateway.run_request("b")
+        await asyncio.sleep(2)
+    await asyncio.sleep(2)
+    gateway.kill()
+    await asyncio.sleep(EXPIRY_MARGIN_S + 30)
+    await require_evidence_is_kept(harness, ended_at_s)
+
+
+@simulate
+async def test_gateway_whose_clock_stood_still_while_it_was_down_discards_no_evidence(harness, gateway):
+    ended_at_s = get_monotonic_s()
+    await crash_before_verdict(harness, gateway, "b")
+    harness.verdict_delay_s = 10_000
+    await asyncio.sleep(2 * EXPIRY_MARGIN_S)
+    with step_clock(-2 * EXPIRY_MARGIN_S):
+        await restart_gateway(harness)
+        await require_evidence_is_kept(harness, ended_at_s)
+
+
+@simulate
+async def test_age_of_a_check_does_not_depend_on_a_clock_step(harness, gateway):
+    harness.verdict_delay_s = 10_000
+    await gateway.run_request("b")
+    for age_s, step_s in ((10, 3600), (20, -3600)):
+        with step_clock(step_s):
+            await asyncio.sleep(10)
+            assert (await OverviewReader(gateway.store).read_ages()).oldest_check_age_s == pytest.approx(age_s, abs=3)
 
 
 @simulate

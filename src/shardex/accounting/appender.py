@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from shardex.accounting import layout
 from shardex.accounting.log import replay_open_checks
 from shardex.accounting.revisions import stamp_value
-from shardex.clock import get_monotonic_s
+from shardex.clock import ClockStepDetector, get_monotonic_s
 from shardex.errors import FencedError, UnavailableError
 from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.encoding import decode_value, encode_value
@@ -73,6 +73,7 @@ class LogAppender:
         self._head_key = layout.HEAD_PREFIX + writer_id
         self._recall_key = layout.RECALL_PREFIX + writer_id
         self._has_stored_recall = False
+        self._clock_steps = ClockStepDetector()
 
     @property
     def revision(self) -> int:
@@ -103,6 +104,8 @@ class LogAppender:
         entry = snapshot.entries.get(self._head_key)
         head = decode_value(entry.value, layout.Head) if entry else layout.Head()
         self.open_checks = await replay_open_checks(self._store, self._writer_id, head)
+        self._clock_steps = ClockStepDetector()  # The replay has dated the checks by the present clock.
+        self.overview = None  # It may have been built long ago.
         rollback_revision = layout.get_revision(snapshot, ROLLBACK_KEY)
         self.rollback_count += head.sequence < self.head.sequence or rollback_revision != self._rollback_revision
         self._rollback_revision = rollback_revision
@@ -129,6 +132,7 @@ class LogAppender:
         if (unfinished := self._unfinished_append) is not None and unfinished.batch is batch:
             return await self.finish_append()
         await self.finish_append()
+        self.open_checks.apply_clock_step(self._clock_steps.measure_step_s(), now_s := time.time())
         is_empty = batch == EMPTY_BATCH
         sequence = self.head.sequence + (not is_empty)
         replay_sequence, oldest_check_opened_at_s, member_ids = self.open_checks.summarize_after(batch, sequence)
@@ -142,7 +146,7 @@ class LogAppender:
             first_check_id=self.head.first_check_id if replay_sequence == self.head.replay_sequence else None,
             oldest_check_opened_at_s=oldest_check_opened_at_s,
             is_active=not is_last,
-            written_at_s=time.time(),
+            written_at_s=now_s,
             fenced_revision=0,
             pool_generation=self.pool_generation,
             provisional_member_hashes=tuple(sorted(map(layout.hash_account_id, member_ids))),

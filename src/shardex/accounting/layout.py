@@ -60,7 +60,7 @@ class Head(Struct, frozen=True, array_like=True):
     write_count: int = 0  # Makes each written head unique, so a writer can tell whether a timed-out write was applied.
     sequence: int = 0
     replay_sequence: int = 1  # Replaying the log from this batch yields all open checks and running requests.
-    oldest_check_opened_at_s: float | None = None
+    oldest_check_opened_at_s: float | None = None  # By the same clock as `written_at_s`, also after a step.
     is_active: bool = False
     written_at_s: float = 0.0  # Unix time, by the writer's clock.
     ended_incarnations: tuple[tuple[bytes, int], ...] = ()  # The ID and last sequence of the latest ones, oldest first.
@@ -89,11 +89,12 @@ class Head(Struct, frozen=True, array_like=True):
 
 
 class Overview(Struct, frozen=True, array_like=True):
-    """What one writer has read in all heads; see `overview`."""
+    """What one writer has read in all heads; see `overview`. Its times are Unix times by that writer's clock."""
 
     evidence_time_s: float = 0.0  # The least `Head.get_evidence_time_s` of the logs with duties.
     oldest_check_opened_at_s: float | None = None
     settlement_stall_s: float = 0.0  # For how long batches have waited while none was applied.
+    built_at_s: float = 0.0
 
 
 class Grant(Struct, frozen=True, array_like=True):

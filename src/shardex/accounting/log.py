@@ -111,7 +111,10 @@ async def _read_batches(store: Store, positions: Sequence[tuple[str, int]]) -> l
 async def replay_open_checks(
     store: Store, writer_id: str, head: layout.Head, on_batch: Callable[[Batch, StoredBatch], None] = lambda *_: None
 ) -> OpenChecks:
-    """Return the open checks of a writer that has stopped. Its provisional checks are due from its last write.
+    """Return the open checks of a writer that has stopped. Its provisional checks are now due.
+
+    Only `head` has a time that is consistent across steps of that writer's clock. So every due check is dated like the
+    oldest one, on this process's clock, and no younger than at the last write.
 
     `on_batch` receives each replayed batch, decoded and as stored.
     """
@@ -126,9 +129,10 @@ async def replay_open_checks(
         if stored.sequence == head.replay_sequence and head.first_check_id:
             for check_id in list(checks.entries)[: list(checks.entries).index(head.first_check_id)]:
                 del checks.entries[check_id]
+    opened_at_s = head.get_evidence_time_s() - max(0.0, head.written_at_s - time.time())
     for _, check in checks.entries.values():
-        if check.job.is_running and check.job.disposition.opens_check:
-            check.opened_at_s = min(check.opened_at_s, head.get_evidence_time_s())
+        if check.job.disposition.opens_check:
+            check.opened_at_s = opened_at_s
     return checks
 
 

@@ -159,6 +159,12 @@ class OpenChecks:
         first_sequence, _ = next(iter(result.entries.values()))
         return first_sequence, min((check.opened_at_s for check in due_checks), default=math.inf), member_ids
 
+    def apply_clock_step(self, step_s: float, now_s: float) -> None:
+        """Keep each check's age across a step of the wall clock. A check that is dated after `now_s` gets age 0."""
+        for _, check in self.entries.values():
+            if check.opened_at_s < math.inf:
+                check.opened_at_s = min(check.opened_at_s + step_s, now_s)
+
     def select_latest(self, check: OpenCheck) -> OpenCheck:
         """An adoption may bring the provisional check of a job whose final or suspension check is already here."""
         _, previous = self.entries.get(get_job_check_id(check.job), (0, check))

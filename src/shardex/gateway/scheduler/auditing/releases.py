@@ -1,9 +1,10 @@
 """Tells members which tensors they may discard, in batches, because each message wakes a process."""
 
 import collections
-import time
+import math
 from collections.abc import Iterable
 
+from shardex.accounting.overview import OverviewReader
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.clock import get_monotonic_s
@@ -19,6 +20,7 @@ MAX_RELEASE_DELAY_S = 10.0
 MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.
 EXPIRY_INTERVAL_S = 60.0
 EXPIRY_MARGIN_S = 900.0  # Far above the time from a job's end to its record or to its adoption.
+_STARTUP_DURATION_S = 30.0  # The logs of stopped gateways are adopted meanwhile.
 
 
 class _ReleaseBatch:
@@ -36,7 +38,8 @@ class Releases:
         self._saved_edges = saved_edges
         self._directory = directory
         self._registry = registry
-        self._writer = writer
+        self._overview = OverviewReader(registry.store)
+        self._started_at_s = get_monotonic_s()
         self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
         self._retained_ids: list[bytes] = []
         self._batches: dict[MemberState, _ReleaseBatch] = collections.defaultdict(_ReleaseBatch)
@@ -70,11 +73,13 @@ class Releases:
         """
         if get_monotonic_s() < self._expiry_due_s and self._retained_ids == list_suspending_ticket_ids(self._registry):
             return
-        oldest_check_time_s = await self._writer.read_oldest_check_time_s()
+        age_s = (await self._overview.read_ages()).evidence_age_s
+        if get_monotonic_s() - age_s < self._started_at_s + _STARTUP_DURATION_S:
+            age_s = math.inf  # It may include a time without any gateway, which only a wall clock has measured.
         await refresh_suspensions(self._registry)  # Afterwards, because a check suspends before it is resolved.
         self._retained_ids = list_suspending_ticket_ids(self._registry)
         self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
-        message = ExpireJobs(time.time() - oldest_check_time_s + EXPIRY_MARGIN_S, self._retained_ids)
+        message = ExpireJobs(age_s + EXPIRY_MARGIN_S, self._retained_ids)
         self._saved_edges.expire_tickets(message.max_age_s, message.retained_ids)
         for member in self._directory.members.values():
             member.send(message)
