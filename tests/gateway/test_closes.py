@@ -10,6 +10,7 @@ from shardex.accounting.seals import SealedRequestError
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.ledger.records import Outcome
+from shardex.registry.suspensions import SUSPENSION_DURATION_S
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
 
 LAST_EDGE_INDEX = len(MEMBER_IDS)
@@ -29,6 +30,12 @@ async def list_credits(harness, request):
     credits = [job.credit for job in (await reader.get_request(request.request_id)).jobs]
     assert (await reader.get_balance("requester")).spent_credit == sum(credits)
     return credits
+
+
+async def list_disputed_credits(harness):
+    await harness.registry.disputes.refresh()
+    rows = harness.registry.disputes.rows.items()
+    return {member_id: [job.credit for job in row.get_jobs_by_ticket().values()] for member_id, row in rows}
 
 
 @simulate
@@ -195,29 +202,71 @@ async def test_concurrent_closes_share_the_writes_of_their_claims(harness, gatew
 
 
 @simulate
-async def test_last_member_that_withholds_its_edge_earns_only_its_last_record(harness, gateway):
+async def test_last_member_that_withholds_its_edge_is_disputed_until_it_supplies_it(harness, gateway):
     frontend, request = await start_stream(harness, gateway)
     harness.withhold_edge(LAST_EDGE_INDEX)
     gateway.kill()
     await request.close_stream(frontend, 30, 25, "d")
-    assert await list_credits(harness, request) == [25, 25, 25, 10]
+    await asyncio.sleep(SUSPENSION_DURATION_S + 20)
     assert await harness.list_ids("witness_periods") == ["d"]
+    assert await list_disputed_credits(harness) == {"d": [25]} and not frontend.auditor._checker.excuse_counts
+    harness.members[-1].withheld_indices.clear()
+    await asyncio.sleep(100)
+    assert harness.judged_jobs == [("d", 30)] and not await harness.list_unresolved_ids()
 
 
 @simulate
-async def test_last_member_that_restarts_with_its_scheduler_is_paid_and_checked(harness, gateway):
+async def test_job_whose_span_ends_at_a_withheld_last_edge_is_disputed(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    harness.members[2].is_wrong = True
+    harness.withhold_edge(LAST_EDGE_INDEX - 1)
+    harness.withhold_edge(LAST_EDGE_INDEX)
+    gateway.kill()
+    await harness.start_gateway()
+    await request.close_stream(frontend, 30, 25, "c")
+    await asyncio.sleep(SUSPENSION_DURATION_S + 20)
+    assert await list_disputed_credits(harness) == {"c": [25]} and not frontend.auditor._checker.excuse_counts
+    assert await harness.list_ids("witness_periods") == ["c", "d"]
+
+
+@simulate
+async def test_dispute_of_a_closed_stream_holds_the_credit_of_each_job(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    harness.members[2].is_wrong, harness.members[2].reply_delay_s = True, 1000
+    harness.members[3].withheld_indices |= {LAST_EDGE_INDEX - 1, LAST_EDGE_INDEX}
+    gateway.kill()
+    closing = asyncio.create_task(request.close_stream(frontend, 30, 25, "d"))
+    await asyncio.sleep(25)
+    harness.members[3].withheld_indices.remove(LAST_EDGE_INDEX)
+    await asyncio.sleep(SUSPENSION_DURATION_S + 60)
+    await closing
+    assert await list_disputed_credits(harness) == {"c": [25], "d": [25]}
+
+
+@simulate
+async def test_last_member_that_is_absent_for_minutes_is_paid_and_checked(harness, gateway):
     frontend, request = await start_stream(harness, gateway)
     harness.arriving_ids.add("d")
     gateway.kill()
-    closing = asyncio.create_task(request.close_stream(frontend, 30, 25, "d"))
-    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S / 2)
-    assert await list_credits(harness, request) == [25, 25, 25, 10]
+    await request.close_stream(frontend, 30, 25, "d")
+    await asyncio.sleep(5 * OUTER_EDGE_TIMEOUT_S)
+    assert await harness.count_held_checks() == [0, 0, 0, 1] and not harness.judged_jobs
     frontend.connect_members("d")
-    await closing
-    harness.withhold_edge(LAST_EDGE_INDEX)  # The front end has saved it.
-    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S)
-    assert await list_credits(harness, request) == [25] * 4
+    await asyncio.sleep(10)
+    assert await list_credits(harness, request) == [25] * 4 and await harness.count_held_checks() == [0] * 4
     assert harness.judged_jobs == [("d", 30)] and not await harness.list_ids("witness_periods")
+
+
+@simulate
+async def test_last_member_that_stalls_the_fetch_of_its_edge_stays_within_its_window(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    frontend, request = await start_stream(harness, gateway)
+    harness.members[-1].reply_delay_s = 1000
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "d")
+    await asyncio.sleep(60)
+    await run_jobs_until_paused(successor)
+    assert successor.list_paused_ids() == ["d"]
 
 
 @simulate

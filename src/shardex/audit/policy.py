@@ -101,6 +101,11 @@ class ReleaseWindows:
 
 
 @dataclasses.dataclass(frozen=True)
+class ReleaseEdgeHolders:
+    """Missing edges no longer keep their ends from work. The check still limits its own member's window."""
+
+
+@dataclasses.dataclass(frozen=True)
 class CountExcuse:
     cause: ExcuseCause
 
@@ -121,6 +126,7 @@ Action = (
     | ReadStatus
     | ResolveJob
     | ReleaseWindows
+    | ReleaseEdgeHolders
     | CountExcuse
     | WaitForChange
 )
@@ -133,6 +139,8 @@ class RouteStatus(NamedTuple):
     has_absent_gateway: bool = False  # It may have saved an edge.
     inherited_indices: Set[int] = frozenset()  # Blocks whose output begins with rows of a convicted predecessor.
     lifted_indices: Set[int] = frozenset()  # This check had suspended them, until an operator lifted that.
+    # The last edge is missing, and a gateway has the first. So the ticket's edges were not lost: it was closed.
+    has_saved_first_edge: bool = False
 
     def can_explain(self, block_indices: Collection[int]) -> bool:
         """Return whether a conviction explains a span's mismatch. Its last block's inherited rows are not judged."""
@@ -213,24 +221,33 @@ class CheckPolicy:
             index, start = stop - 1, stop
 
     def _excuse_if_lost(self, span: range) -> Generator[Action, Any, None]:
-        """An outer edge of `span` is missing. Its gateway may have saved it, and its members may be restarting."""
+        """An outer edge of `span` is missing. Its gateway may have saved it, and its members may be restarting.
+
+        Only a gateway's loss excuses a job. A member that fails to supply the only copy gets a dispute.
+        """
         indices = self._pending_indices.intersection(span) - self._suspended_indices
         if not indices:
             return
         status: RouteStatus = yield ReadStatus()
         yield from self._excuse_jobs(indices & status.convicted_indices, ExcuseCause.CONVICTED_MEMBER)
         if self._total_delay_s >= WINDOW_TIMEOUT_S:
-            yield ReleaseWindows()
+            yield ReleaseEdgeHolders() if status.has_saved_first_edge else ReleaseWindows()
         timeout_s = OUTER_EDGE_TIMEOUT_S if status.connected_indices >= indices else CHECKED_MEMBER_TIMEOUT_S
         is_due = status.connected_indices >= set(span) or self._total_delay_s >= timeout_s
-        if status.has_absent_gateway or not is_due:
+        if (status.has_absent_gateway and not status.has_saved_first_edge) or not is_due:
             self._final_round_counts[span] = 0
             return
         # A holder may have connected since its fetch failed, so one such round proves nothing.
         self._final_round_counts[span] += 1
         self._is_excuse_due = True
-        if self._final_round_counts[span] >= OUTER_EDGE_ROUND_COUNT:
+        if self._final_round_counts[span] < OUTER_EDGE_ROUND_COUNT:
+            return
+        if not status.has_saved_first_edge:
             yield from self._excuse_jobs(indices, ExcuseCause.LOST_EDGE)
+        elif indices := indices & self._pending_indices:
+            yield WitnessMembers(span)
+            self._suspended_indices |= indices
+            yield SetSuspension(indices, True)
 
     def _should_judge(self, span: range) -> bool:
         if self._pending_indices.isdisjoint(span) or span in self._mismatched_spans:

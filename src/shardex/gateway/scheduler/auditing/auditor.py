@@ -34,7 +34,6 @@ from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.auditing.claims import Claims
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.judges import Judges
-from shardex.gateway.scheduler.auditing.lost_edges import LostEdges
 from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.releases import Releases
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
@@ -117,7 +116,6 @@ class Auditor:
         )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
-        self.lost_edges = LostEdges(node.registry, directory, self._relay, self._saved_edges, self._budgets)
         self._releases = Releases(directory, self._relay, node.registry, writer, self._saved_edges)
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
@@ -237,6 +235,10 @@ class Auditor:
         if not disposition.opens_check and self._writer.get_open_check(get_check_id(receipt)):
             disposition = Disposition.ESCALATION  # It replaces the provisional check that this gateway has adopted.
         return disposition, compute_screen_rate(rates, min_rate)
+
+    async def save_first_edge(self, attempt: CommittedAttempt) -> None:
+        """Save the only edge that a close can rebuild. Call this before the close opens a check of `attempt`."""
+        await self._saved_edges.save_attempt(attempt, None)
 
     async def claim_members(self, receipts: list[Receipt], stack: contextlib.ExitStack) -> None:
         """Have the windows of a close's drawn members count from now. Close `stack` once their checks have started."""

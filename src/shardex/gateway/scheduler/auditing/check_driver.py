@@ -52,7 +52,7 @@ class CheckDriver:
     ) -> None:
         self.is_resolved = not job.disposition.opens_check  # Then only suspensions remain.
         self.members = route.members.values()
-        self._is_limiting_windows = not self.is_resolved
+        self._is_limiting_windows = self._is_pausing_holders = not self.is_resolved
         self._registry = node.registry
         self._trust = node.trust
         self._data_directory = node.data_directory
@@ -117,12 +117,16 @@ class CheckDriver:
     def block_window(self) -> None:
         """Give the member no job until the verdict, because its lag since the checked job is unknown."""
         if not self.is_resolved:
-            self._is_limiting_windows = True
+            self._is_limiting_windows = self._is_pausing_holders = True
             self._route.members[self._receipt.block_index].lag.block_until_resolved(get_check_id(self._receipt))
 
     def release_windows(self) -> None:
         self._is_limiting_windows = False
         self._route.members[self._receipt.block_index].lag.resolve_check(get_check_id(self._receipt))
+        self._release_holders()
+
+    def _release_holders(self) -> None:
+        self._is_pausing_holders = False
         for edge_index in range(len(self._route.members) + 1):
             self._set_pause(edge_index, False)
 
@@ -184,6 +188,8 @@ class CheckDriver:
                 self._resolve_job(outcome, has_suspension_check)
             case policy.ReleaseWindows():
                 self.release_windows()
+            case policy.ReleaseEdgeHolders():
+                self._release_holders()
             case policy.CountExcuse(cause):
                 self._checker.excuse_counts[cause] += 1
             case policy.WaitForChange(timeout_s):
@@ -196,9 +202,12 @@ class CheckDriver:
         if self._reservation is None:
             self._round_snapshot = self._get_snapshot()
             self._reservation = contextlib.AsyncExitStack()
-            budget = self._budgets.suspension_checks if self.is_resolved else self._budgets.checks
             size_bytes = self._route.estimate_memory_bytes()
-            await self._reservation.enter_async_context(budget.reserve_bytes(self._receipt.manifest_id, size_bytes))
+            await self._reservation.enter_async_context(
+                self._budgets.suspension_checks.reserve_bytes(self._receipt.member_id, size_bytes)
+                if self.is_resolved
+                else self._budgets.checks.reserve_bytes(self._receipt.manifest_id, size_bytes)
+            )
         self._edges = dict(list(self._edges.items())[-1:])
         delay_s = compute_overdue_delay_s(self._route.get_edge_size_bytes(edge_index))
         timer = asyncio.get_running_loop().call_later(delay_s, self._set_pause, edge_index, True)
@@ -218,7 +227,7 @@ class CheckDriver:
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for index in self._route.list_holder_indices(edge_index):
             window = self._route.members[index].lag
-            if is_paused and self._is_limiting_windows:
+            if is_paused and self._is_pausing_holders:
                 window.block_until_resolved((self, edge_index))
             else:
                 window.resolve_check((self, edge_index))
@@ -293,7 +302,10 @@ class CheckDriver:
     async def _read_status(self) -> policy.RouteStatus:
         await retry_until_available(functools.partial(refresh_suspensions, self._registry))
         status = self._get_status()
-        return status._replace(connected_indices=status.connected_indices - self._route.unresponsive_indices)
+        return status._replace(
+            connected_indices=status.connected_indices - self._route.unresponsive_indices,
+            has_saved_first_edge=self._route.has_saved_first_edge,
+        )
 
     def _get_status(self) -> policy.RouteStatus:
         members, relay = self._route.members.items(), self._route.relay

@@ -36,6 +36,15 @@ def compute_hedge_delay_s(size_bytes: int) -> float:
     return _HEDGE_DELAY_S + size_bytes / HEDGE_BYTES_PER_S
 
 
+async def _wait_for_edge(fetches: list[asyncio.Task[Edge | None]], timeout_s: float | None) -> Edge | None:
+    """Return the first edge that one of `fetches` supplies, or None once all have ended or `timeout_s` has passed."""
+    with contextlib.suppress(TimeoutError):
+        for fetch in asyncio.as_completed(fetches, timeout=timeout_s):
+            if edge := await fetch:
+                return edge
+    return None
+
+
 class RouteEvidence:
     def __init__(
         self,
@@ -55,6 +64,7 @@ class RouteEvidence:
         self.receipts = {receipt.block_index: receipt for receipt in receipts}
         self.members = {index: directory.get_member(receipt.member_id) for index, receipt in self.receipts.items()}
         self.unresponsive_indices: set[int] = set()  # Their latest fetch got no answer, so they may hold the edge.
+        self.has_saved_first_edge = False  # Only sought once the last edge is missing.
         self._read_edge = read_edge
 
     def get_edge_size_bytes(self, edge_index: int) -> int:
@@ -71,7 +81,8 @@ class RouteEvidence:
     async def load_edge(self, edge_index: int, checked_index: int, temporary_directory: Path) -> Edge | None:
         """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first.
 
-        Raise BetweenSchedulersError if neither supplies it, and one of them could not be asked.
+        A saved copy is sought at every gateway, so that waits until the ends have failed or are overdue.
+        Raise BetweenSchedulersError if no copy arrives, and one of the ends could not be asked.
         """
         indices, errors = self.list_holder_indices(edge_index), list[BetweenSchedulersError]()
 
@@ -84,26 +95,30 @@ class RouteEvidence:
 
         if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
             return edge
-        hedge_delay_s = compute_hedge_delay_s(self.get_edge_size_bytes(edge_index))
-        fetches = []
+        size_bytes, fetches = self.get_edge_size_bytes(edge_index), []
         try:
             for index in sorted(indices, key=lambda index: abs(index - checked_index)):
                 fetches.append(start_task(fetch_copy(index)))
-                finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
-                for task in finished:
-                    if edge := task.result():
-                        return edge
-            for fetch in asyncio.as_completed(fetches):
-                if edge := await fetch:
+                if edge := await _wait_for_edge(fetches, compute_hedge_delay_s(size_bytes)):
                     return edge
+            if not self._read_edge:
+                if edge := await _wait_for_edge(fetches, compute_overdue_delay_s(size_bytes)):
+                    return edge
+                if not errors:
+                    fetches.append(start_task(self._load_saved_edge(edge_index)))
+            if edge := await _wait_for_edge(fetches, None):
+                return edge
         finally:
             for task in fetches:  # The slower copy must not outlive the check's memory reservation.
                 task.cancel()
         if errors:
             raise errors[0]
-        if self._read_edge:
-            return None
-        ticket_id, size_bytes = self.receipts[checked_index].ticket_id, self.get_edge_size_bytes(edge_index)
+        if edge_index == self.model.layout.block_count and not (self._read_edge or self.has_saved_first_edge):
+            self.has_saved_first_edge = await self._load_saved_edge(0) is not None
+        return None
+
+    async def _load_saved_edge(self, edge_index: int) -> Edge | None:
+        ticket_id, size_bytes = next(iter(self.receipts.values())).ticket_id, self.get_edge_size_bytes(edge_index)
         return await self._verify_edge(edge_index, await self.relay.fetch_saved_edge(ticket_id, edge_index, size_bytes))
 
     async def _fetch_edge(self, block_index: int, edge_index: int, temporary_directory: Path) -> Edge | None:

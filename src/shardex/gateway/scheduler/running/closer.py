@@ -3,8 +3,8 @@
 `accounting.closes` makes this gateway the only writer of such a request, and `ledger.closing` builds its record.
 
 The lost scheduler had the only trusted copies of the outer edges. The first edge is the checkpoint's token IDs. Only
-the last member has the last edge, and could excuse its own job by withholding it. So if that job is drawn, the close
-adds nothing to its credit, and a second close does once this gateway has saved the edge.
+the last member has the last edge. A check that finds the first edge saved therefore disputes its job if the last one is
+missing, and does not excuse it (see `audit.policy`).
 """
 
 import array
@@ -63,10 +63,6 @@ class Closer:
             self.closed_count += record is not None
         finally:
             self._unwritten.remove(close)
-        for ticket_id, receipts in list(stream.unsaved_routes.items()):
-            if await self._auditor.lost_edges.save_last_edge(model, receipts, close.expiry_s):
-                del stream.unsaved_routes[ticket_id]
-                await self._closes.write_close(close, stream.create_record)
         return close.record
 
 
@@ -76,7 +72,6 @@ async def _reverse_charge(previous: LoggedRequest | None) -> RequestRecord | Non
 
 class _LostStream:
     def __init__(self, model: Model, checkpoint: Checkpoint, writer: LedgerWriter, auditor: Auditor) -> None:
-        self.unsaved_routes: dict[bytes, list[Receipt]] = {}  # By ticket ID, if the last job is drawn.
         self.claims = contextlib.ExitStack()  # On the drawn members, until their checks start.
         self._model = model
         self._checkpoint = checkpoint
@@ -111,8 +106,7 @@ class _LostStream:
             attempts, price_attempts(request, attempts, self._checkpoint.sent_count), strict=True
         ):
             receipts = list(map(attempt.create_receipt, range(self._model.layout.block_count)))
-            last_credit = 0 if attempt.ticket.ticket_id in self.unsaved_routes else credit
-            delivered.append(DeliveredAttempt(receipts, [*[credit] * (len(receipts) - 1), last_credit]))
+            delivered.append(DeliveredAttempt(receipts, [credit] * len(receipts)))
         record = create_close(request.request_id, request.account_id, previous, delivered, self._draw_jobs, time.time())
         if record is None:
             return None
@@ -142,13 +136,8 @@ class _LostStream:
     async def _prepare_checks(self, record: RequestRecord) -> None:
         drawn_jobs = [job for job in record.jobs if job.has_new_draw and job.disposition.opens_check]
         receipts = [job.signed_receipt.receipt for job in drawn_jobs]
-        for job, receipt in zip(drawn_jobs, receipts, strict=True):
-            if receipt.block_index == self._model.layout.block_count - 1:
-                job.credit = job.prior_credit or 0
-                route = (each.signed_receipt.receipt for each in record.jobs)
-                self.unsaved_routes[receipt.ticket_id] = [each for each in route if each.ticket_id == receipt.ticket_id]
         for ticket_id in self._attempts.keys() & {receipt.ticket_id for receipt in receipts}:
-            await self._auditor.lost_edges.save_first_edge(self._attempts[ticket_id])
+            await self._auditor.save_first_edge(self._attempts[ticket_id])
         await self._auditor.claim_members(receipts, self.claims)
 
     async def _read_edge(self, attempt_index: int, edge_index: int, offset_bytes: int = 0) -> bytes | None:
