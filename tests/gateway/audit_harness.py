@@ -105,7 +105,10 @@ class Gateway:
             if other.task is None or other.task.cancelled() or other.is_paused:
                 raise UnavailableError("the gateway is down")
             try:
-                return await handlers[type(request)](peer, request)
+                async with asyncio.timeout(timeout_s):
+                    return await handlers[type(request)](peer, request)
+            except TimeoutError:
+                raise UnavailableError("no reply") from None
             except ShardexError as error:
                 raise create_failure(1, error).create_error() from None
 

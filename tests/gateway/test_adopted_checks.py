@@ -142,6 +142,33 @@ async def test_member_that_withholds_an_outer_edge_is_convicted_by_the_saved_cop
 
 
 @simulate
+async def test_slow_fetch_of_an_outer_edge_does_not_hide_the_saved_copy(harness, gateway):
+    harness.members[-1].is_wrong = True
+    await crash_before_verdict(harness, gateway, "d")
+    harness.members[-1].transfer_duration_s = 100
+    await restart_gateway(harness)
+    await asyncio.sleep(10)
+    assert await harness.list_ids("convictions") == ["d"]
+
+
+@simulate
+async def test_slow_fetch_of_one_dispute_does_not_delay_another_members(harness, gateway):
+    harness.members[0].is_wrong = harness.members[2].is_wrong = True
+    harness.withhold_edge(1)
+    harness.withhold_edge(3)
+    await gateway.run_request("ac")
+    await asyncio.sleep(10)
+    assert await harness.list_unresolved_ids() == MEMBER_IDS
+    harness.members[0].transfer_duration_s = harness.members[1].transfer_duration_s = 1000
+    gateway.members[0].session_key = b"reconnected"
+    await asyncio.sleep(5)
+    harness.members[3].withheld_indices.clear()
+    gateway.members[3].session_key = b"reconnected"
+    await asyncio.sleep(20)
+    assert await harness.list_ids("convictions") == ["c"]
+
+
+@simulate
 async def test_check_waits_for_an_absent_gateways_copy_without_pausing_members(harness, gateway):
     adopter = await harness.start_gateway("adopter")
     await harness.register_gateways()

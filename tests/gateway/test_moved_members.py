@@ -228,6 +228,16 @@ async def test_members_of_a_silent_scheduler_are_not_suspended_and_get_no_job(ha
 
 
 @simulate
+async def test_members_that_answer_a_relayed_fetch_slowly_are_not_between_schedulers(harness, gateway):
+    harness.withhold_edge(2)
+    harness.members[1].transfer_duration_s = harness.members[2].transfer_duration_s = 6
+    other = await move_pair_slowly(harness, gateway)
+    other.connect_members("bc")
+    await asyncio.sleep(60)
+    assert await harness.list_unresolved_ids() == ["b", "c"]
+
+
+@simulate
 async def test_members_that_never_connect_cannot_stall_their_check(harness, gateway):
     await move_pair_slowly(harness, gateway)
     await asyncio.sleep(ONLINE_MEMBER_ARRIVAL_TIMEOUT_S + 6)

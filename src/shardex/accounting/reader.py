@@ -22,7 +22,8 @@ from shardex.accounting.checkpoint import (
 )
 from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
-from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
+from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_logs, retry_on_truncation
+from shardex.accounting.overview import WriteTimes
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger import views
@@ -63,7 +64,7 @@ MAX_WAITING_LOOKUP_COUNT = 1024
 class _LoadedLedger(NamedTuple):
     state: LedgerState
     fundings: dict[str, Funding]
-    oldest_check_opened_at_s: float | None
+    oldest_check_age_s: float
     revision: int
     load_index: int
 
@@ -84,6 +85,7 @@ class LedgerReader:
         self._summary_query = SharedQuery(self._read_summary)
         self._credit_totals, self._credit_totals_due_s = views.CreditTotals(), -math.inf
         self._heads_query = SharedQuery(self._read_heads)
+        self._write_times = WriteTimes()
 
     async def get_request(self, request_id: str) -> views.RequestView:
         """Describe the newest record. Raise NotFoundError if the request has none yet, or has expired."""
@@ -174,7 +176,7 @@ class LedgerReader:
             return await self._describe_audits(summary)
         ledger = await self._get_state()
         job_count = sum(member.job_count for member in ledger.state.members.values())
-        return _create_audit_view(job_count, ledger.state.check_counts, ledger.oldest_check_opened_at_s)
+        return _create_audit_view(job_count, ledger.state.check_counts, ledger.oldest_check_age_s)
 
     async def get_recent_totals(self) -> tuple[views.AuditView, views.CreditTotals]:
         """In a large co-op, these wait for no checkpoint, and the credit is up to MAX_CREDIT_TOTALS_AGE_S older."""
@@ -236,8 +238,8 @@ class LedgerReader:
             return self._state
 
     async def _describe_audits(self, summary: layout.Summary) -> views.AuditView:
-        opened_at_s = _find_oldest_check_time_s(await self._heads_query.get_result())
-        return _create_audit_view(summary.job_count, summary.check_counts, opened_at_s)
+        age_s = self._write_times.measure_check_age_s(await self._heads_query.get_result())
+        return _create_audit_view(summary.job_count, summary.check_counts, age_s)
 
     async def _read_checkpointed_members(self) -> dict[str, views.MemberView]:
         """Each member's figures are from one checkpoint, but different members' may be from different ones."""
@@ -287,6 +289,7 @@ class LedgerReader:
         prefixes = [layout.GRANTED_PREFIX, *[layout.WITHDRAWALS_PREFIX] * is_exact]
         selectors = [HEADS_SELECTOR, *CHECKPOINT_SELECTORS, *(Selector(prefix, is_prefix=True) for prefix in prefixes)]
         snapshot = await self._store.read(*selectors)
+        check_age_s = self._write_times.measure_check_age_s(snapshot)
         is_large = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).row_count > MAX_LOADED_ROW_COUNT
         started_at_s = get_monotonic_s()
         state = await asyncio.to_thread(decode_state, snapshot) if is_large else decode_state(snapshot)
@@ -304,16 +307,10 @@ class LedgerReader:
         state.convict_members(convicted_ids)
         add_debts(state.accounts, fundings)
         self._next_load_at_s = get_monotonic_s() + IDLE_TIME_RATIO * busy_s
-        return _LoadedLedger(state, fundings, _find_oldest_check_time_s(snapshot), snapshot.revision, self._load_count)
+        return _LoadedLedger(state, fundings, check_age_s, snapshot.revision, self._load_count)
 
 
-def _find_oldest_check_time_s(snapshot: Snapshot) -> float | None:
-    times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
-    return min((time_s for time_s in times_s if time_s is not None), default=None)
-
-
-def _create_audit_view(job_count: int, counts: CheckCounts, opened_at_s: float | None) -> views.AuditView:
-    age_s = 0.0 if opened_at_s is None else max(time.time() - opened_at_s, 0.0)
+def _create_audit_view(job_count: int, counts: CheckCounts, age_s: float) -> views.AuditView:
     return views.AuditView(job_count, counts.replica_check_count, counts.escalation_count, counts.screen_count, age_s)
 
 

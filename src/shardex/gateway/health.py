@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from shardex.accounting.overview import read_overview
+from shardex.accounting.overview import OverviewReader
 from shardex.errors import UnavailableError
 from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
 from shardex.gateway.streams.local import LocalScheduler
@@ -85,6 +85,7 @@ class HealthMonitor:
         self.is_store_readable = True
         self._store_failure_counts: dict[str, int] = {}  # Of consecutive probes, by a store node's address.
         self._oldest_check_age_s = 0.0
+        self._overview = OverviewReader(node.store)
         self._settlement_stall_s = 0.0
         self._causes: set[Cause] = set()
         for cause in Cause:
@@ -208,13 +209,12 @@ class HealthMonitor:
 
     async def _probe_store(self) -> None:
         try:
-            overview = await read_overview(self._node.store)
+            ages = await self._overview.read_ages()
         except UnavailableError:
             self.is_store_readable = False
             return
-        self.is_store_readable, self._settlement_stall_s = True, overview.settlement_stall_s
-        opened_at_s = overview.oldest_check_opened_at_s
-        self._oldest_check_age_s = max(0.0, time.time() - opened_at_s) if opened_at_s else 0.0
+        self.is_store_readable, self._settlement_stall_s = True, ages.settlement_stall_s
+        self._oldest_check_age_s = ages.oldest_check_age_s
 
 
 def list_undecided_problems(registry: Registry) -> list[Problem]:

@@ -116,7 +116,7 @@ class Auditor:
         )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
-        self._releases = Releases(directory, self._relay, node.registry, writer, self._saved_edges)
+        self._releases = Releases(directory, self._relay, node.registry, self._saved_edges)
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
         self._checks: dict[CheckId, _Check] = {}

@@ -5,7 +5,6 @@ import math
 from collections.abc import Iterable
 
 from shardex.accounting.overview import OverviewReader
-from shardex.accounting.writer import LedgerWriter
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.clock import get_monotonic_s
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
@@ -31,9 +30,7 @@ class _ReleaseBatch:
 
 
 class Releases:
-    def __init__(
-        self, directory: Directory, relay: Relay, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges
-    ) -> None:
+    def __init__(self, directory: Directory, relay: Relay, registry: Registry, saved_edges: SavedEdges) -> None:
         self._relay = relay
         self._saved_edges = saved_edges
         self._directory = directory
