@@ -198,7 +198,7 @@ class LedgerReader:
         state.accounts.update(ACCOUNTS.decode_rows(snapshot, [account_id]))
         state.members.update(decode_members(snapshot, partition))
         add_debts(state.accounts, fundings)
-        return _create_balance_view(_LoadedLedger(state, fundings, None, snapshot.revision, 0), account_id)
+        return _create_balance_view(_LoadedLedger(state, fundings, 0.0, snapshot.revision, 0), account_id)
 
     async def list_balances(self) -> list[views.BalanceView]:
         ledger = await self._get_state()
