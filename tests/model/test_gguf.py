@@ -19,6 +19,8 @@ from shardex.model.execution.rope import compute_frequencies
 from shardex.model.job import JobInput, Sampling
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, join_mxfp4_groups, widen_values
 from shardex.model.reference import encode_tokens, open_model
+from shardex.model.text.chat_template import render_template
+from shardex.model.text.tokenizer import ModelTokenizer
 from shardex.trust.identity import Identity
 from tests.model.gguf_files import convert_tensors, create_metadata, write_gguf, write_source
 
@@ -137,7 +139,50 @@ def test_tokenizer_and_generation_settings_are_those_of_the_file(tmp_path, sourc
     assert tokenizer.encode(text).ids == [1, *Tokenizer.from_file(str(directory / "tokenizer.json")).encode(text).ids]
     assert (tokenizer.get_vocab_size(), manifest.eos_token_ids) == (1024, (0, 2))
     assert b'"temperature":0.6}' in files["generation_config.json"]
-    assert files["chat_template.jinja"].decode() == metadata["tokenizer.chat_template"]
+
+
+def load_tokenizer(tmp_path, source, settings):
+    write_gguf(tmp_path / "model.gguf", source[1] | settings, source[2])
+    _, files, _ = pack_file(tmp_path / "model.gguf")
+    return ModelTokenizer(files), files
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{{ messages[0].content }}\n",
+        "\n  {% for m in messages %}{{ m.content }}{% endfor %}\n  ",
+        "{% macro a() %}{{ b() }}{% endmacro %}{% macro b() %}{{ c }}{% endmacro %}{% set c = 'C' %}{{ a() }}\r\n\r\n",
+        "{{- bos_token }}{{ messages[0].content }}",
+        "{% if true %}{{ bos_token }}{% endif %}{{ messages[0].content }}{{ bos_token }}",
+    ],
+)
+@pytest.mark.parametrize("adds_bos", [False, True])
+def test_chat_starts_with_one_bos_token_if_the_file_adds_it(tmp_path, source, template, adds_bos):
+    settings = {"tokenizer.ggml.add_bos_token": adds_bos, "tokenizer.chat_template": template}
+    tokenizer, files = load_tokenizer(tmp_path, source, settings)
+    messages, bos_text = [{"role": "user", "content": "Hello"}], tokenizer.special_texts[1]
+    expected = render_template(template, {"messages": messages, "bos_token": bos_text})
+    assert tokenizer.render_chat(messages) == (bos_text + expected.removeprefix(bos_text) if adds_bos else expected)
+    assert adds_bos or files["chat_template.jinja"].decode() == template
+
+
+def test_penalty_and_named_templates_are_applied(tmp_path, source):
+    settings = {
+        "general.sampling.penalty_repeat": 1.05,
+        "general.sampling.penalty_last_n": -1,
+        "tokenizer.chat_template.tool_use": "{{ tools[0] }}",
+        "tokenizer.chat_templates": ["tool_use"],
+    }
+    tokenizer, _ = load_tokenizer(tmp_path, source, settings)
+    assert tokenizer.sampling_defaults.repetition_penalty == 1.05
+    assert tokenizer.render_chat([], tools=["tool"]) == "tool"
+
+
+def test_shared_expert_of_size_0_is_absent(tmp_path):
+    metadata, tensors = create_source(tmp_path, "qwen3_moe")
+    write_gguf(tmp_path / "model.gguf", metadata | {"qwen3moe.expert_shared_feed_forward_length": 0}, tensors)
+    assert pack_file(tmp_path / "model.gguf")[0].architecture == open_model(tmp_path, 4)[0].architecture
 
 
 def test_rope_divisors_must_be_those_of_llama_3(tmp_path):
@@ -170,6 +215,12 @@ def test_split_file_on_the_hub_is_read_whole(tmp_path, source, monkeypatch):
         ({"general.architecture": "gemma3"}, {}, "'gemma3'.*gemma3_text.*original safetensors"),
         ({"tokenizer.ggml.model": "llama"}, {}, "model='llama'.*original safetensors"),
         ({"tokenizer.ggml.pre": "falcon"}, {}, "pre='falcon'"),
+        ({"tokenizer.ggml.suppress_tokens": [5]}, {}, r"suppress_tokens=\[5\]"),
+        ({"tokenizer.ggml.add_space_prefix": True}, {}, "add_space_prefix=True"),
+        ({"tokenizer.chat_template.../a": "text"}, {}, r"chat_template\.\.\./a"),
+        ({"general.sampling.mirostat": 2}, {}, "mirostat=2"),
+        ({"general.sampling.penalty_last_n": 64}, {}, "penalty_last_n=64"),
+        ({"general.sampling.new_sampler": 0}, {}, "new_sampler=0"),
         ({"llama.attention.clamp_kqv": 8.0}, {}, r"llama\.attention\.clamp_kqv=8"),
         ({"llama.expert_count": 8}, {}, r"llama\.expert_count=8"),
         ({"llama.rope.dimension_count": 8}, {}, "partial_rotary_factor"),

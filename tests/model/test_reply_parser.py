@@ -2,12 +2,14 @@ import itertools
 import json
 import random
 from typing import NamedTuple
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.model.text import reply_format as tags
+from shardex.model.text.parameter_types import ParameterType
 from shardex.model.text.reply_deltas import DeltaKind, list_calls, merge_deltas
 from shardex.model.text.reply_format import CALL_START_TAGS, HarmonyTag, ReasoningState, ReplyFormat
 from shardex.model.text.reply_parser import ReplyParser, ToolOptions
@@ -133,6 +135,14 @@ def test_call_before_a_lone_end_tag_is_content(draft):
     reasoning, call = f"Perhaps {draft}? No.\n</think>", CALL.replace("</tool_call>", "</think>", 1)
     assert parse_reply(f"{reasoning}\n\n{call}") == Reply(reasoning, ['{"x": "</think>"}'])
     assert parse_reply(f"{reasoning}\n\nDone.") == Reply(f"{reasoning}\n\nDone.", [])
+
+
+@pytest.mark.parametrize("draft_count", [1, 2])
+@pytest.mark.parametrize("call_count", [1, 2])
+def test_streamed_draft_does_not_count_toward_the_limit_of_calls(draft_count, call_count):
+    draft, call = ('<tool_call>{"name": "f", "arguments": {"x": %d}}</tool_call>' % each for each in (1, 2))  # noqa: UP031
+    text = f"{draft * draft_count}</think>{call * call_count}"
+    assert parse_reply(text, is_streamed=True, max_call_count=1).arguments == ['{"x": 1', '{"x": 2}']
 
 
 @pytest.mark.parametrize("schemas", [{}, SCHEMAS])
@@ -333,12 +343,81 @@ def test_calls_beyond_the_maximum_are_dropped(is_streamed):
         ({"$ref": "#/$defs/name"}, "[]", "[]"),
         ({"$ref": "#/properties/x"}, "[]", []),
         ({"type": [{}]}, '"a"', '"a"'),
+        ({"type": ["integer", "string"]}, "1.10", "1.10"),
+        ({"type": ["integer", "string"]}, "-7", -7),
+        ({"type": ["number", "string"]}, "7", 7),
+        ({"enum": ["1", 2]}, "1", "1"),
+        ({"enum": ["1", 2]}, "2", 2),
+        ({"type": ["string", "null"], "enum": ["None", None]}, "None", "None"),
+        ({"allOf": [{"type": ["string", "integer"]}, {"$ref": "#/$defs/name"}]}, "7", "7"),
     ],
 )
 def test_schema_gives_an_xml_value_its_type(schema, text, expected):
     schemas = {"f": {"properties": {"x": schema}, "$defs": {"name": {"type": "string"}}}}
     (arguments,) = parse_reply(write_xml_call({"x": text}), schemas=schemas).arguments
     assert json.loads(arguments) == {"x": expected}
+
+
+STRING, INTEGER = {"type": "string"}, {"type": "integer"}
+OBJECT = {"type": "object", "properties": {"x": STRING, "n": INTEGER}}
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"$defs": {"a/b c": OBJECT}, "$ref": "#/$defs/a~1b%20c"},
+        {"type": "object", "allOf": [{"properties": {"x": STRING}}, {"properties": {"n": INTEGER}}]},
+        {"anyOf": [{"properties": {"y": INTEGER}, "additionalProperties": False}, {"required": ["y"]}, OBJECT]},
+        {"properties": {"n": INTEGER}, "additionalProperties": STRING},
+        {"patternProperties": {"^[k-n]": INTEGER, r"^\w{1,64}(?<!n)$": STRING}, "additionalProperties": False},
+        {"patternProperties": {"(((x{999}){999}){999})|(": STRING}, "properties": {"n": INTEGER}},
+        {"properties": {"y": {"anyOf": [INTEGER, STRING]}, "x": {"$ref": "#/properties/y/anyOf/1"}}},
+        {"if": {"required": ["kind"]}, "then": OBJECT},
+        {
+            "oneOf": [
+                {"properties": {"kind": {"const": "count"}, "x": INTEGER, "n": STRING}},
+                {"properties": {"kind": {"enum": ["label"]}, **OBJECT["properties"]}},
+            ]
+        },
+    ],
+)
+def test_composed_schema_gives_an_xml_value_its_type(schema):
+    call = write_xml_call({"kind": "label", "x": "1", "n": "2"})
+    (arguments,) = parse_reply(call, schemas={"f": schema}).arguments
+    assert json.loads(arguments) == {"kind": "label", "x": "1", "n": 2}
+
+
+def test_any_schema_is_read_with_bounded_work(monkeypatch):
+    generator, find_types = random.Random(0), mock.create_autospec(ParameterType._find_types)
+    find_types.side_effect = ParameterType._find_types
+    monkeypatch.setattr(ParameterType, "_find_types", find_types)
+    names = [
+        "type",
+        "enum",
+        "const",
+        "$ref",
+        "anyOf",
+        "oneOf",
+        "allOf",
+        "then",
+        "properties",
+        "patternProperties",
+        "additionalProperties",
+        "x",
+        "(",
+    ]
+
+    def create_value(depth):
+        values = ["string", "#", "#/anyOf/0", "#/allOf/" + "9" * 5000, 1, None, False, [{"$ref": "#"}] * 3]
+        if not depth or generator.random() < 0.3:
+            return generator.choice(values)
+        children = [create_value(depth - 1) for _ in range(generator.randrange(5))]
+        return children if generator.random() < 0.3 else {generator.choice(names): each for each in children}
+
+    for _ in range(300):
+        find_types.reset_mock()
+        assert ParameterType(create_value(4), "x", {"(": "a"}).encode_value("1") in ("1", '"1"')
+        assert find_types.call_count <= 4097
 
 
 @pytest.mark.parametrize(

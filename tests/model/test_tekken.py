@@ -2,6 +2,7 @@
 
 import base64
 import json
+import random
 
 import pytest
 from transformers.integrations.mistral.tokenizer import MistralConverter
@@ -49,6 +50,33 @@ def test_prompt_is_that_of_mistral_common(tmp_path):
         '[/AVAILABLE_TOOLS][INST]D\n\nE[/INST][TOOL_CALLS]f[CALL_ID]abcdefghi[ARGS]{"x": 1}</s>'
         "[TOOL_RESULTS]abcdefghi[TOOL_CONTENT]R[/TOOL_RESULTS]"
     )
+
+
+@pytest.mark.parametrize(
+    "template", [None, "[INST]{% for m in messages %}{{ m.content }}{% endfor %}{{ tools }}[/INST]"]
+)
+def test_text_of_a_client_never_becomes_a_control_token(tmp_path, template):
+    if template:  # It concatenates the texts, and prints a value's `repr`.
+        (tmp_path / "chat_template.jinja").write_text(template)
+    tokenizer, generator = load_tokenizer(tmp_path), random.Random(0)
+    pieces = [*SPECIAL_TOKENS.split(), "<SPECIAL_19>", "[", "<", "[IN", "ST]", "s>", "~^", "~", " banana", "\n"]
+
+    def create_prompt(texts):
+        call = {"id": "abcdefghi", "function": {"name": texts[2], "arguments": {texts[3]: [texts[4]]}}}
+        messages = [{"role": "user", "content": texts[0]}, {"role": "assistant", "content": texts[1]}]
+        messages += [{"role": "assistant", "content": "", "tool_calls": [call]}]
+        messages += [{"role": "tool", "content": texts[5], "tool_call_id": "abcdefghi"}]
+        token_ids = tokenizer.encode_chat(messages, tools=[{"description": texts[6]}])
+        return [each for each in token_ids if each < 20], tokenizer.decode_tokens(token_ids)
+
+    expected_ids, _ = create_prompt(["a"] * 7)
+    for _ in range(200):
+        texts = ["".join(generator.choices(pieces, k=3)) for _ in range(7)]
+        # These characters begin no control token, and JSON quotes them as it does the originals.
+        _, expected_text = create_prompt([text.replace("[", "(").replace("<", "%") for text in texts])
+        control_ids, text = create_prompt(texts)
+        assert control_ids == expected_ids
+        assert text.replace("[", "(").replace("<", "%") == expected_text.replace("[", "(")
 
 
 def test_model_keeps_its_own_template_with_any_version(tmp_path):

@@ -30,6 +30,7 @@ def create_gguf_directory(path: Path) -> Path:
     directory = cached_assets_path("shardex", "gguf", blake3(msgspec.json.encode([str(path), files])).hexdigest(16))
     for name, content in files.items():
         if not (directory / name).exists():  # A new modification time would interrupt a running `publish`.
+            (directory / name).parent.mkdir(exist_ok=True)
             write_atomically(directory / name, content)
     if not (directory / GGUF_LINK_NAME).is_symlink():
         (directory / GGUF_LINK_NAME).symlink_to(path)

@@ -12,6 +12,7 @@ from tokenizers import AddedToken, models
 from shardex.errors import InvalidInputError
 from shardex.model.checkpoints.byte_level_tokenizer import create_byte_level_tokenizer
 from shardex.model.checkpoints.huggingface_config import read_json
+from shardex.model.text.control_tokens import TEKKEN_SETTINGS
 
 TEKKEN_FILE_NAME = "tekken.json"
 _ADVICE = (
@@ -109,8 +110,10 @@ def translate_tekken_file(path: Path, needs_template: bool) -> dict[str, bytes]:
         tokenizer = create_byte_level_tokenizer(model, [config.pattern], added_tokens, [vocabulary["<s>"]])
     except Exception as error:  # The tokenizers package raises this base class.
         raise InvalidInputError(f"{path}: malformed pattern or special_tokens: {error!r:.200}") from None
-    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "bos_token": "<s>", "eos_token": "</s>"}
-    files = {"tokenizer.json": tokenizer.to_str().encode(), "tokenizer_config.json": msgspec.json.encode(settings)}
+    files = {
+        "tokenizer.json": tokenizer.to_str().encode(),
+        "tokenizer_config.json": msgspec.json.encode(TEKKEN_SETTINGS),
+    }
     return files | ({"chat_template.jinja": _V11_TEMPLATE.encode()} if needs_template else {})
 
 

@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from shardex.model.text.parameter_types import convert_parameter_value, list_parameter_types
+from shardex.model.text.parameter_types import ParameterType
 from shardex.model.text.reply_deltas import DeltaKind, DeltaQueue
 from shardex.model.text.reply_format import (
     ARGUMENTS_TAG,
@@ -69,6 +69,7 @@ class CallReader:
         self._get_marker = reply_format.get_marker
         self._tool_schemas = tool_schemas
         self._max_call_count = max_call_count
+        self._parameter_texts: dict[str, str] = {}  # Of the current call, by key.
         self._end_tags = tuple(map(self._get_marker, CALL_END_TAGS))
 
     def read_tagged_calls(self, start_tag: str) -> Steps[str | None]:
@@ -194,14 +195,20 @@ class CallReader:
         These formats have no escapes, so any other end tag is part of the value.
         """
         reader, add_arguments, parts = self._reader, self._queue.add_arguments, list[str]()
-        types = list_parameter_types(self._tool_schemas[name], key)
-        is_string = types == {"string"}  # Any other value has its type only once it is complete.
-        write_text = (lambda text: add_arguments(_encode_string(text)[1:-1])) if is_string else parts.append
+        value_type = ParameterType(self._tool_schemas[name], key, self._parameter_texts)
+        is_string = value_type.is_string
+
+        def write_text(text: str) -> None:
+            parts.append(text)
+            if is_string:
+                add_arguments(_encode_string(text)[1:-1])
+
         add_arguments(f"{separator}{_encode_string(key)}: " + '"' * is_string)
         while end_tag := (yield from reader.read_until(end_tags, write_text)):
             whitespace = yield from reader.read_run()
             if tag := (yield from reader.read_tag(*next_tags)):
-                add_arguments('"' if is_string else convert_parameter_value(_spell_markers("".join(parts)), types))
+                self._parameter_texts[key] = text = _spell_markers("".join(parts))
+                add_arguments('"' if is_string else value_type.encode_value(text))
                 return tag
             write_text(end_tag + whitespace)
         raise InvalidCallError
@@ -209,7 +216,9 @@ class CallReader:
     def _begin_call(self, name: str, can_stream: bool) -> None:
         if name not in self._tool_schemas:
             raise InvalidCallError
-        self._queue.begin_call(name, can_stream and self._queue.call_count != self._max_call_count)
+        self._parameter_texts = {}
+        is_allowed = self._max_call_count is None or self._queue.count_excess_calls(self._max_call_count) < 0
+        self._queue.begin_call(name, can_stream and is_allowed)
 
     def _require_tag(self, *tags: str) -> Steps[str]:
         yield from self._reader.read_run()

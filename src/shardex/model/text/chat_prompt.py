@@ -31,8 +31,7 @@ def render_chat_prompt(
         variables = {"enable_thinking": reasoning_effort != "none", "reasoning_effort": effort, **variables}
     if any(message["role"] == "system" for message in messages[1:]) and not _renders_later_system_message(tokenizer):
         messages = _rewrite_system_messages(messages)
-    if reply_format.is_harmony:
-        messages = _split_harmony_calls(messages)
+    messages = _split_harmony_calls(messages) if reply_format.is_harmony else _order_tool_results(messages)
     text = tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
     if reasoning_effort != "none" or variables["enable_thinking"]:
         return text
@@ -75,6 +74,25 @@ def _rewrite_system_messages(messages: Sequence[_Message]) -> list[_Message]:
         *first,
         *({**each, "role": "user"} if each["role"] == "system" else each for each in messages[len(leading) :]),
     ]
+
+
+def _order_tool_results(messages: Sequence[_Message]) -> list[_Message]:
+    """A client links a result to its call by ID, but most templates print no ID, so the model links them by order.
+
+    The results follow the order of their calls, and a call without a result follows those that have one.
+    """
+    ordered: list[_Message] = []
+    for is_result, group in itertools.groupby(messages, lambda message: message["role"] == "tool"):
+        run = list(group)
+        if is_result and ordered and (calls := ordered[-1].get("tool_calls")):
+            answered_ids = {message.get("tool_call_id") for message in run}
+            calls = sorted(calls, key=lambda call: call["id"] not in answered_ids)
+            indexes = {call["id"]: index for index, call in enumerate(calls)}
+            if len(indexes) == len(calls):  # Some clients give all calls one ID, and rely on the order themselves.
+                ordered[-1] = {**ordered[-1], "tool_calls": calls}
+                run.sort(key=lambda message: indexes.get(message.get("tool_call_id"), len(calls)))
+        ordered += run
+    return ordered
 
 
 def _split_harmony_calls(messages: Sequence[_Message]) -> list[_Message]:

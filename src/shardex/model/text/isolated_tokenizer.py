@@ -74,7 +74,7 @@ class IsolatedTokenizer(Vocabulary):
     async def encode_texts(
         self, account_id: str, texts: Sequence[str], add_special_tokens: bool, context_length: int
     ) -> list[list[int]]:
-        """Refuse a text that is far beyond `context_length`."""
+        """Refuse a text that is far beyond `context_length`. Without `add_special_tokens`, each is a rendered chat."""
         arguments = texts, add_special_tokens, context_length
         return await self._pool.run_function(account_id, ENCODE_LIMITS, _encode_texts, *arguments)
 
@@ -107,8 +107,11 @@ def _encode_texts(
 ) -> list[list[int]]:
     prompts, token_count = [], 0
     for text in texts:
-        tokenizer.check_length(text, context_length)
-        prompts.append(tokenizer.encode_text(text, add_special_tokens))
+        if add_special_tokens:
+            tokenizer.check_length(text, context_length)
+            prompts.append(tokenizer.encode_text(text))
+        else:
+            prompts.append(tokenizer.encode_rendered_chat(text, context_length))
         token_count += len(prompts[-1])
         if token_count > MAX_REQUEST_TOKEN_COUNT:
             raise ContextLengthError(f"the prompts of the request exceed {MAX_REQUEST_TOKEN_COUNT} tokens")

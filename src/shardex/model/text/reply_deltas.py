@@ -50,6 +50,7 @@ class DeltaQueue:
         self.released: list[Delta] = []
         self.withheld: list[Delta] = []  # After `_closing`.
         self.call_count = 0
+        self._rejected_count = 0  # Of streamed calls that turned out to be drafts. They stay unclosed.
         self.has_streamed_call = False
         self._recorded_texts = recorded_texts
         self.streamed_names = streamed_names
@@ -69,6 +70,9 @@ class DeltaQueue:
     def has_incomplete_call(self) -> bool:
         """Whether a call was read to its end, but its closing brace is not released."""
         return bool(self._closing) or self._has_withheld_call
+
+    def count_excess_calls(self, max_call_count: int) -> int:
+        return self.call_count - self._rejected_count - max_call_count
 
     def add_text(self, kind: DeltaKind, text: str, trimmed_characters: str | None = "") -> None:
         """Defer the `trimmed_characters` at the end of `text`. None means any whitespace, as in `str.rstrip`."""
@@ -129,15 +133,15 @@ class DeltaQueue:
         self.call_count -= sum(delta.kind is DeltaKind.CALL_START for delta in self.withheld)
         self.withheld, self._whitespace, self._has_content = [], "", True
         self._has_candidate = self._has_withheld_call = self._is_streaming = False
-        if includes_streamed_call:
-            self._closing = ()
+        if includes_streamed_call and self._closing:
+            self._closing, self._rejected_count = (), self._rejected_count + 1
         self.add_text(DeltaKind.CONTENT, text)
 
     def drop_calls_after(self, max_call_count: int) -> None:
         """The calls beyond `max_call_count` must have been withheld."""
         starts = [index for index, delta in enumerate(self.withheld) if delta.kind is DeltaKind.CALL_START]
-        if (excess_count := self.call_count - max_call_count) > 0:
-            index, self.call_count = starts[-excess_count], max_call_count
+        if (excess_count := self.count_excess_calls(max_call_count)) > 0:
+            index, self.call_count = starts[-excess_count], self.call_count - excess_count
             self.withheld[index:] = [delta for delta in self.withheld[index:] if delta.kind is DeltaKind.CONTENT]
 
     def take_released(self) -> list[Delta]:

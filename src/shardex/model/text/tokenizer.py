@@ -2,6 +2,7 @@
 
 import codecs
 import logging
+import sys
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -9,6 +10,7 @@ from tokenizers import Tokenizer, models
 
 from shardex.errors import InvalidInputError
 from shardex.model.text.chat_template import list_template_variables, render_template
+from shardex.model.text.control_tokens import TEKKEN_USER_TAG, ControlTokenEscaper
 from shardex.model.text.reply_format import detect_reply_format
 from shardex.model.text.sampling_defaults import SamplingDefaults
 from shardex.model.text.tokenizer_config import TEMPLATE_PATH_PREFIX, TokenizerConfig
@@ -84,6 +86,8 @@ class ModelTokenizer(Vocabulary):
         eos_token_id = self._tokenizer.token_to_id(self._config.template_variables.get("eos_token", ""))
         super().__init__(extract_token_table(self._tokenizer, eos_token_id))
         self.reply_format = detect_reply_format("".join(self._config.chat_templates.values()), self.special_texts)
+        is_tekken = self._config.is_translated and TEKKEN_USER_TAG in self.special_texts.values()
+        self._escaper = ControlTokenEscaper(self.special_texts) if is_tekken else None
 
     def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
         self.require_vocabulary()
@@ -92,6 +96,19 @@ class ModelTokenizer(Vocabulary):
         except BaseException as error:
             raise_tokenizer_error(error, "cannot encode the prompt")
         token_ids: list[int] = encoding.ids
+        return token_ids
+
+    def encode_rendered_chat(self, text: str, max_token_count: int = sys.maxsize) -> list[int]:
+        """Encode what `render_chat` has returned, after `check_length`."""
+        self.check_length(self._escaper.unescape_text(text) if self._escaper else text, max_token_count)
+        if self._escaper is None:
+            return self.encode_text(text, add_special_tokens=False)
+        token_ids, self._tokenizer.encode_special_tokens = [], True
+        try:
+            for part in self._escaper.split_prompt(text):
+                token_ids += [part] if isinstance(part, int) else self.encode_text(part, add_special_tokens=False)
+        finally:
+            self._tokenizer.encode_special_tokens = False
         return token_ids
 
     def check_length(self, text: str, max_token_count: int) -> None:
@@ -112,6 +129,8 @@ class ModelTokenizer(Vocabulary):
         source = templates.get("tool_use" if has_tools and "tool_use" in templates else "default")
         if source is None:
             raise InvalidInputError("the model has no chat template; use /v1/completions")
+        if self._escaper:
+            messages, variables = self._escaper.escape_value(messages), self._escaper.escape_value(variables)
         defaults = {"tools": None, "documents": None, "add_generation_prompt": True}
         text = render_template(
             source, {**self._config.template_variables, **defaults, **variables, "messages": messages}
@@ -126,4 +145,4 @@ class ModelTokenizer(Vocabulary):
             self.render_chat([{"role": "user", "content": "Hello"}])
 
     def encode_chat(self, messages: Sequence[Mapping[str, object]], **variables: object) -> list[int]:
-        return self.encode_text(self.render_chat(messages, **variables), add_special_tokens=False)
+        return self.encode_rendered_chat(self.render_chat(messages, **variables))

@@ -6,6 +6,8 @@ from typing import Any
 
 from tokenizers import AddedToken, Tokenizer, decoders, normalizers, pre_tokenizers, processors
 
+from shardex.model.text.control_tokens import TEKKEN_SETTINGS
+
 TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
 # A manifest's path is one component, so a file of that directory is published under this prefix.
 TEMPLATE_PATH_PREFIX = f"{TEMPLATE_DIRECTORY_NAME}."
@@ -40,6 +42,7 @@ class TokenizerConfig:
             json.loads(files.get(path, b"{}"))
             for path in ("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json", "config.json")
         )
+        self.is_translated = config == TEKKEN_SETTINGS
         class_name = _select_class_name(config, model_config)
         steps = (tokenizer.pre_tokenizer, tokenizer.decoder)
         is_byte_level = any(b'"ByteLevel"' in step.__getstate__() for step in steps if step)

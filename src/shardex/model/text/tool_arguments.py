@@ -20,7 +20,7 @@ _checked_digests: set[bytes] = set()  # Every turn repeats its tools, and a chec
 def check_schemas(_: object, schemas: list[Any]) -> None:
     """Raise an exception of any type if one of `schemas` is malformed."""
     format_checker = jsonschema.FormatChecker(formats=())
-    format_checker.checks("regex")(lambda value: not isinstance(value, str) or bool(_compile_pattern(value)))
+    format_checker.checks("regex")(lambda value: not isinstance(value, str) or bool(compile_pattern(value)))
     for schema in schemas:
         if (digest := blake3(json.dumps(schema).encode()).digest()) not in _checked_digests:
             _select_validator_type(schema).check_schema(schema, format_checker=format_checker)
@@ -49,25 +49,25 @@ def _select_validator_type(schema: Any) -> Any:
 
 
 @functools.lru_cache(256)
-def _compile_pattern(pattern: str) -> regex.Pattern[str]:
+def compile_pattern(pattern: str) -> regex.Pattern[str]:
     """Unlike `re`, which jsonschema uses, `regex` has the property classes and named groups of ECMA-262."""
     return regex.compile(translate_for_validation(pattern), regex.VERSION1, cache_pattern=False)
 
 
 def _validate_pattern(_validator: object, pattern: str, value: object, _schema: object) -> Iterator[Exception]:
-    if isinstance(value, str) and not _compile_pattern(pattern).search(value):
+    if isinstance(value, str) and not compile_pattern(pattern).search(value):
         yield jsonschema.ValidationError("the value does not match `pattern`")
 
 
 def _validate_pattern_properties(validator: Any, children: Any, value: object, _schema: object) -> Iterator[Exception]:
     for name, item in value.items() if isinstance(value, dict) else ():
         for pattern, child in children.items():
-            if _compile_pattern(pattern).search(name):
+            if compile_pattern(pattern).search(name):
                 yield from validator.descend(item, child)
 
 
 def _validate_additional_properties(validator: Any, child: object, value: object, schema: Any) -> Iterator[Exception]:
-    patterns = list(map(_compile_pattern, schema.get("patternProperties", ())))
+    patterns = list(map(compile_pattern, schema.get("patternProperties", ())))
     for name, item in value.items() if isinstance(value, dict) else ():
         if name not in schema.get("properties", ()) and not any(pattern.search(name) for pattern in patterns):
             yield from validator.descend(item, child)

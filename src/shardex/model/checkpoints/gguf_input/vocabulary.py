@@ -1,5 +1,6 @@
 """Translates a GGUF vocabulary into the tokenizer files of a Hugging Face directory."""
 
+import re
 from typing import Any, NamedTuple
 
 import msgspec
@@ -9,6 +10,7 @@ from tokenizers import AddedToken, Tokenizer, models, normalizers
 from shardex.errors import InvalidInputError
 from shardex.model.checkpoints.byte_level_tokenizer import create_byte_level_tokenizer
 from shardex.model.checkpoints.gguf_input.settings import ORIGINAL_ADVICE
+from shardex.model.text.tokenizer_config import TEMPLATE_DIRECTORY_NAME
 
 _SUFFIXES = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)"
 _PREFIX = r"[^\r\n\p{L}\p{N}]?"
@@ -49,7 +51,38 @@ _SCHEMES = {
 }
 # GGUF names at most three tokens that end a reply. Like llama.cpp, recognize the others by their text.
 _END_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|return|>", "<|call|>")
-_SAMPLING_NAMES = {"temp": "temperature", "top_k": "top_k", "top_p": "top_p", "min_p": "min_p"}
+_SAMPLING_NAMES = {
+    "temp": "temperature",
+    "top_k": "top_k",
+    "top_p": "top_p",
+    "min_p": "min_p",
+    "penalty_repeat": "repetition_penalty",
+}
+_TEMPLATE_KEY_PATTERN = re.compile(r"tokenizer\.chat_template(?:\.(\w+))?", re.ASCII)
+_APPLIED_KEY_PATTERN = re.compile(
+    r"tokenizer\.ggml\.(model|pre|tokens|token_type|merges|(bos|eos|eot|eom)_token_id|add_(bos|eos)_token)"
+    rf"|general\.sampling\.({'|'.join(_SAMPLING_NAMES)})|{_TEMPLATE_KEY_PATTERN.pattern}",
+    re.ASCII,
+)
+# These describe other kinds of vocabulary or of request, repeat another key, or tune a sampler that must be off.
+_IGNORED_KEY_PATTERN = re.compile(
+    r"tokenizer\.ggml\.(scores|token_type_count|add_sep_token"
+    r"|(unknown|seperator|padding|mask|cls|prefix|suffix|middle|fim_(pre|suf|mid|pad|rep|sep))_token_id)"
+    r"|tokenizer\.(chat_templates|huggingface\.json)|general\.sampling\.(xtc_threshold|mirostat_tau|mirostat_eta)"
+)
+_NEUTRAL_VALUES: dict[str, object] = {
+    "general.sampling.mirostat": 0,
+    "general.sampling.penalty_last_n": -1,  # The penalty covers the whole context.
+    "general.sampling.xtc_probability": 0,
+    "tokenizer.ggml.add_space_prefix": False,
+    "tokenizer.ggml.remove_extra_whitespaces": False,
+    "tokenizer.ggml.suppress_tokens": [],
+}
+# Like llama.cpp, it starts the prompt with exactly one BOS token. Its whitespace control leaves the template's alone.
+_BOS_TEMPLATE_PARTS = (
+    "{% set rendered_prompt %}\n",
+    "{%+ endset %}{{ bos_token ~ rendered_prompt.removeprefix(bos_token) }}",
+)
 
 
 def create_tokenizer_files(metadata: dict[str, Any]) -> dict[str, bytes]:
@@ -64,6 +97,7 @@ def create_tokenizer_files(metadata: dict[str, Any]) -> dict[str, bytes]:
             f"{prefix}model={kind!r:.50} with pre={values.get('pre')!r:.50} is not supported, only 'gpt2' with "
             f"{', '.join(_SCHEMES)}; {ORIGINAL_ADVICE}"
         )
+    _check_keys(metadata)
     tokens, tokenizer = values["tokens"], _create_tokenizer(values, scheme)
     config = {"tokenizer_class": "PreTrainedTokenizerFast"}
     config |= {f"{name}_token": tokens[values[key]] for name in ("bos", "eos") if (key := f"{name}_token_id") in values}
@@ -78,9 +112,29 @@ def create_tokenizer_files(metadata: dict[str, Any]) -> dict[str, bytes]:
         "tokenizer_config.json": msgspec.json.encode(config),
         "generation_config.json": msgspec.json.encode(generation),
     }
-    if template := metadata.get("tokenizer.chat_template"):
-        files["chat_template.jinja"] = template.encode()
+    for key, template in metadata.items():
+        if (match := _TEMPLATE_KEY_PATTERN.fullmatch(key)) and template:
+            path = f"{TEMPLATE_DIRECTORY_NAME}/{match[1]}.jinja" if match[1] else "chat_template.jinja"
+            files[path] = (_add_bos_token(template) if _adds_bos(values, scheme) else template).encode()
     return files
+
+
+def _check_keys(metadata: dict[str, Any]) -> None:
+    for key, value in metadata.items():
+        is_known = _APPLIED_KEY_PATTERN.fullmatch(key) or _IGNORED_KEY_PATTERN.fullmatch(key)
+        if key.startswith(("tokenizer.", "general.sampling.")) and not is_known and value != _NEUTRAL_VALUES.get(key):
+            raise InvalidInputError(f"{key:.200}={value!r:.200} is not supported; {ORIGINAL_ADVICE}")
+
+
+def _adds_bos(values: dict[str, Any], scheme: _Scheme) -> bool:
+    return bool(values.get("add_bos_token", scheme.adds_bos))
+
+
+def _add_bos_token(template: str) -> str:
+    """A chat's prompt has only what its template writes, and some converters remove the BOS token from that."""
+    if re.match(r"\{\{-? *bos_token *-?\}\}", template):
+        return template
+    return re.sub(r"(\r\n|\r|\n)\Z", "", template).join(_BOS_TEMPLATE_PARTS)  # Jinja drops a last newline.
 
 
 def _create_tokenizer(values: dict[str, Any], scheme: _Scheme) -> Tokenizer:
@@ -98,7 +152,7 @@ def _create_tokenizer(values: dict[str, Any], scheme: _Scheme) -> Tokenizer:
         models.BPE(vocabulary, merges, ignore_merges=scheme.ignores_merges),
         scheme.patterns,
         added_tokens,
-        [values["bos_token_id"]] if values.get("add_bos_token", scheme.adds_bos) else [],
+        [values["bos_token_id"]] if _adds_bos(values, scheme) else [],
         [values["eos_token_id"]] if values.get("add_eos_token") else [],
     )
     if scheme.is_nfc:

@@ -1,0 +1,31 @@
+"""With a template that prints no call ID, the model still sees each result at the index of its call."""
+
+import pytest
+
+from shardex.model.text.chat_prompt import render_chat_prompt
+from shardex.model.text.tokenizer import ModelTokenizer
+
+TEMPLATE = (
+    b"{% for m in messages %}{% for c in m.tool_calls %}{{ c.function.name }}{% endfor %}{{ m.content }}{% endfor %}"
+)
+
+
+def create_turn(call_ids, result_ids):
+    calls = [{"id": each, "function": {"name": "ABC"[index], "arguments": {}}} for index, each in enumerate(call_ids)]
+    results = [{"role": "tool", "tool_call_id": each, "content": each} for each in result_ids]
+    return [{"role": "user", "content": "?"}, {"role": "assistant", "content": "", "tool_calls": calls}, *results]
+
+
+@pytest.mark.parametrize(
+    ("call_ids", "result_ids", "expected"),
+    [
+        ("abc", "abc", "?ABCabc"),
+        ("abc", "cab", "?ABCabc"),
+        ("abc", "cb", "?BCAbc"),
+        ("ab", "yx", "?AByx"),
+        ("aab", "aba", "?ABCaba"),
+    ],
+)
+def test_results_follow_the_order_of_their_calls(call_ids, result_ids, expected):
+    tokenizer = ModelTokenizer({"chat_template.jinja": TEMPLATE})
+    assert render_chat_prompt(tokenizer, create_turn(call_ids, result_ids) * 2, {}) == expected * 2
