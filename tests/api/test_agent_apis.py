@@ -1,6 +1,7 @@
 """/v1/responses and /v1/messages through their SDKs, with a local and a remote scheduler."""
 
 import json
+from unittest import mock
 
 import aiohttp
 import anthropic
@@ -10,6 +11,8 @@ import pytest
 from openai.types.responses import Response, ResponseStreamEvent
 
 from shardex.errors import OverloadedError, RevokedError
+from shardex.gateway.frontend.formats.messages_request import parse_messages_request
+from shardex.gateway.frontend.output import OutputBuffer
 from tests.api.chat_templates import ECHO_SCHEMA, ECHO_TOOL
 from tests.api.harness import API_KEYS, MODEL_NAME, register_scheduler, start_gateway
 
@@ -18,6 +21,7 @@ RESPONSE = {"model": MODEL_NAME, "input": "Hi", "max_output_tokens": 300}
 MESSAGE = {"model": MODEL_NAME, "messages": [USER_MESSAGE], "max_tokens": 300}
 RESPONSE_TOOL = {"type": "function", "name": "echo", "parameters": ECHO_SCHEMA, "strict": False}
 MESSAGE_TOOL = {"name": "echo", "input_schema": ECHO_SCHEMA, "cache_control": {"type": "ephemeral"}}
+TOOL_RESULT = {"type": "tool_result", "tool_use_id": "a", "content": "No such file."}
 HEADERS = {"X-Api-Key": API_KEYS["alice"]}
 local_or_remote = pytest.mark.parametrize("is_remote", [False, True])
 
@@ -247,9 +251,31 @@ async def test_unknown_key_is_refused_in_the_shape_of_messages(gateway):
         (MESSAGE, {"messages": [{"role": "user", "content": [{"type": "image"}]}]}, "image"),
         (MESSAGE, {"messages": [{"role": "user", "content": [{"type": "thinking", "thinking": ""}]}]}, "thinking"),
         (MESSAGE, {"messages": [USER_MESSAGE, {"role": "assistant", "content": "The"}]}, "prefilled"),
+        (MESSAGE, {"messages": [{**USER_MESSAGE, "role": "system", "clear_at": "next_user_message"}]}, "clear_at"),
+        (MESSAGE, {"messages": [{**USER_MESSAGE, "output_config": {"effort": "low"}}]}, "output_config"),
+        (MESSAGE, {"messages": [{"role": "user", "content": [TOOL_RESULT | {"status": "running"}]}]}, "status"),
     ],
 )
 async def test_unsupported_input_is_refused_by_name(gateway, body, fields, expected_name):
     status, result = await post_body(gateway, "/v1/responses" if body is RESPONSE else "/v1/messages", body | fields)
     assert (status, gateway.engine.requests) == (400, [])
     assert expected_name in result["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "prefix"),
+    [({"status": "completed"}, ""), ({"status": "failed"}, "Error: "), ({"is_error": True}, "Error: ")],
+)
+def test_model_sees_that_a_tool_has_failed(fields, prefix):
+    body = MESSAGE | {"messages": [{"role": "user", "content": [TOOL_RESULT | fields]}]}
+    (message,) = parse_messages_request(json.dumps(body).encode()).messages
+    assert message.content == prefix + TOOL_RESULT["content"]
+
+
+@pytest.mark.parametrize("body", [RESPONSE, MESSAGE])
+async def test_complete_stream_ends_normally_without_its_record(model, gateway, engine, body):
+    engine.scripts, finish_output = [model.write_answer("Why.", "One.")], OutputBuffer.finish_output
+    with mock.patch.object(OutputBuffer, "finish_output", lambda output, _: finish_output(output, None)):
+        path = "/v1/responses" if body is RESPONSE else "/v1/messages"
+        _, events = await post_body(gateway, path, body | {"stream": True})
+    assert events[-1]["type"] in ("response.completed", "message_stop") and events[-1]["shardex"]["jobs"] is None

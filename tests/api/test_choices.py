@@ -62,6 +62,31 @@ async def test_stream_helper_gives_the_buffered_result(gateway, sdk, choice_coun
         assert len(choice.logprobs.content) == 40
 
 
+async def test_short_choice_does_not_precede_the_opening_that_a_long_one_would_send(gateway, client, monkeypatch):
+    first_waits, is_second_sent = asyncio.Event(), asyncio.Event()
+    finish_output = output.OutputBuffer.finish_output
+
+    async def finish_second_during_first(buffer, record):
+        if buffer._choice_index:
+            await first_waits.wait()
+            buffer._encoder.wait_for_turn = lambda: asyncio.sleep(0)
+            events = await finish_output(buffer, record)
+            is_second_sent.set()
+            return events
+        buffer._encoder.wait_for_turn = lambda: first_waits.set() or is_second_sent.wait()
+        return await finish_output(buffer, record)
+
+    monkeypatch.setattr(output.OutputBuffer, "finish_output", finish_second_during_first)
+    body = {**CHAT, "n": 2, "max_tokens": 2, "logprobs": True, "stream": True, "verification": "full"}
+    choices = [
+        choice async for event in client.stream_events("/v1/chat/completions", body) for choice in event["choices"]
+    ]
+    assert [(choice["index"], choice["delta"].get("role")) for choice in choices[:2]] == [
+        (0, "assistant"),
+        (1, "assistant"),
+    ]
+
+
 async def test_stream_helper_reports_each_tool_call_as_done(gateway, sdk, model_directory, monkeypatch):
     files = {"tokenizer.json": (model_directory / "tokenizer.json").read_bytes(), "chat_template.jinja": b"{{ tools }}"}
     load = asyncio.ensure_future(IsolatedTokenizer.load_files(files))

@@ -177,7 +177,7 @@ class OutputBuffer:
     async def finish_output(self, record: RequestRecord | None) -> bytes:
         """Return what is left to send, after `end_output`."""
         encoder, token_ids = self._encoder, self.token_ids
-        events = [encoder.take_opening()]
+        events = [] if self._logprobs else [encoder.take_opening()]  # Another choice may be sent during a wait.
         if self._parameters.stream and token_ids:
             for start in range(self._taken_count, len(token_ids), MAX_PART_TOKEN_COUNT):
                 if self._logprobs:
@@ -191,7 +191,9 @@ class OutputBuffer:
             deltas = _list_deltas([self._take_echo_text(), *self._parts, self._last_deltas])
             output = Output(deltas, token_ids, await self._encode_first_logprobs(len(token_ids)))
         encoder.report_charge(self._choice_index, len(token_ids), self._choice, record)
-        return b"".join([*events, encoder.finish_choice(self._choice_index, output, self._ending)])
+        return b"".join(
+            [encoder.take_opening(), *events, encoder.finish_choice(self._choice_index, output, self._ending)]
+        )
 
     def _take_echo_text(self) -> str:
         text, self._echo_text = self._echo_text, ""

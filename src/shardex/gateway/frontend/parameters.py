@@ -39,6 +39,8 @@ _Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 _StopString = Annotated[str, Meta(max_length=MAX_STOP_STRING_LENGTH)]
 StopStrings = Annotated[list[_StopString], Meta(max_length=MAX_STOP_STRING_COUNT)]
 _TokenCount = Annotated[int, Meta(ge=0, lt=1 << 31)]
+# A dictionary is built before its length is checked, and a client could choose integer keys whose hashes collide.
+_TokenIdText = Annotated[str, Meta(pattern=r"^-?[0-9]{1,10}$")]
 _Penalty = Annotated[float, Meta(ge=-2, le=2)]
 _TopCount = Annotated[int, Meta(ge=0, le=MAX_TOP_COUNT)]
 
@@ -96,7 +98,8 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     frequency_penalty: _Penalty | None = None
     presence_penalty: _Penalty | None = None
     logit_bias: (
-        Annotated[dict[int, Annotated[float, Meta(ge=-100, le=100)]], Meta(max_length=MAX_LOGIT_BIAS_COUNT)] | None
+        Annotated[dict[_TokenIdText, Annotated[float, Meta(ge=-100, le=100)]], Meta(max_length=MAX_LOGIT_BIAS_COUNT)]
+        | None
     ) = None
     logprobs: bool | _TopCount | None = None
     top_logprobs: _TopCount | None = None
@@ -222,7 +225,7 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
 
     def create_adjustments(self, defaults: SamplingDefaults) -> Adjustments:
         return Adjustments(
-            {token_id: bias for token_id, bias in self.logit_bias.items() if bias} if self.logit_bias else {},
+            {int(text): bias for text, bias in self.logit_bias.items() if bias} if self.logit_bias else {},
             self.repetition_penalty or defaults.repetition_penalty or 1.0,
             self.frequency_penalty or 0.0,
             self.presence_penalty or 0.0,

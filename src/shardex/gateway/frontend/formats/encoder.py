@@ -90,8 +90,8 @@ class ResponseEncoder(abc.ABC):
     def report_charge(self, index: int, token_count: int, choice: Choice, record: RequestRecord | None) -> None:
         """Include a choice in `usage` and `shardex`. `record` is None while it is not durable."""
         self._output_token_counts[index] = token_count
-        if record and index % (self._parameters.n or 1) == 0:  # Each prompt counts once.
-            self._cached_token_counts[index] = record.cached_token_count
+        if index % (self._parameters.n or 1) == 0:  # Each prompt counts once.
+            self._cached_token_counts[index] = record.cached_token_count if record else 0
         provenance = self._provenances[index] = _create_provenance(choice, record)
         if self.choice_count > 1:
             provenance["request_id"] = choice.request_id

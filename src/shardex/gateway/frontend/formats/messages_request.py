@@ -37,17 +37,22 @@ class _ToolUse(Struct, tag="tool_use"):
     id: str
     name: str
     input: dict[str, Any]
+    toolset_name: None = None
 
 
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
     content: str | list[_Text] | None = None
     is_error: bool | None = None
+    status: Literal["completed", "failed"] | None = None
+    toolset_name: None = None
 
 
 class _Message(Struct):
     role: Literal["system", "user", "assistant"]
     content: str | list[_Text | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
+    clear_at: Literal["never"] | None = None
+    output_config: Annotated[dict[str, Any], Meta(max_length=0)] | None = None
 
     def __post_init__(self) -> None:
         other_types = _ToolResult if self.role == "assistant" else _Thinking | _RedactedThinking | _ToolUse
@@ -196,7 +201,8 @@ def _translate_message(message: _Message) -> list[dict[str, Any]]:
         {
             "role": "tool",
             "tool_call_id": block.tool_use_id,
-            "content": ("Error: " if block.is_error else "") + _join_texts(block.content or ""),
+            "content": ("Error: " if block.is_error or block.status == "failed" else "")
+            + _join_texts(block.content or ""),
         }
         for block in blocks
         if isinstance(block, _ToolResult)

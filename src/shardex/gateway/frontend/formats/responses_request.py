@@ -5,8 +5,15 @@ from typing import Annotated, Any, ClassVar, Literal
 from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
-from shardex.gateway.frontend.parameters import ChatParameters, convert_body, parse_body
+from shardex.gateway.frontend.parameters import (
+    MAX_NAME_LENGTH,
+    MAX_TOOL_COUNT,
+    ChatParameters,
+    convert_body,
+    parse_body,
+)
 from shardex.model.text.chat_prompt import ReasoningEffort
+from shardex.model.text.chat_template import MAX_RENDERED_LENGTH
 
 _NAMESPACE_SEPARATOR = "__"
 _ECHOED_DEFAULTS: dict[str, object] = {
@@ -71,7 +78,7 @@ class _Function(Struct, tag="function", forbid_unknown_fields=True):
 
 
 class _Namespace(Struct, tag="namespace", forbid_unknown_fields=True):
-    name: str
+    name: Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
     tools: list[_Function]
     description: str | None = None
 
@@ -192,7 +199,21 @@ def _join_name(namespace: str | None, name: str) -> str:
     return f"{namespace}{_NAMESPACE_SEPARATOR}{name}" if namespace else name
 
 
+def _check_tool_sizes(tools: list[_Function | _Namespace | _WebSearch]) -> None:
+    """Each function gets a copy of its namespace's name and description, so their sizes are checked first."""
+    namespaces = [tool for tool in tools if isinstance(tool, _Namespace)]
+    function_count = sum(isinstance(tool, _Function) for tool in tools) + sum(len(each.tools) for each in namespaces)
+    if function_count > MAX_TOOL_COUNT:
+        raise InvalidInputError(f"`tools` has function_count={function_count}; the limit is {MAX_TOOL_COUNT}")
+    if (length := sum(len(each.description or "") * len(each.tools) for each in namespaces)) > MAX_RENDERED_LENGTH:
+        raise InvalidInputError(
+            f"the prompt repeats a namespace's `description` for each function, which takes length={length} "
+            f"characters; the limit is {MAX_RENDERED_LENGTH}"
+        )
+
+
 def _translate_tools(request: _Request) -> tuple[list[dict[str, Any]], dict[str, dict[str, str]]]:
+    _check_tool_sizes(request.tools or [])
     functions: dict[str, dict[str, Any]] = {}
     namespaced_names = {}
     for tool in request.tools or ():
@@ -246,8 +267,11 @@ def _translate_items(request: _Request) -> list[dict[str, Any]]:
             function = {"name": _join_name(item.namespace, item.name), "arguments": item.arguments}
             reply.setdefault("tool_calls", []).append({"id": item.call_id, "function": function})
         elif isinstance(item, _Message):
-            reply["content"] = reply.get("content", "") + _join_parts(item.content)
+            reply.setdefault("content", []).append(_join_parts(item.content))
         else:
-            reasoning = _join_parts(item.content or item.summary or "")
-            reply["reasoning_content"] = reply.get("reasoning_content", "") + reasoning
+            reply.setdefault("reasoning_content", []).append(_join_parts(item.content or item.summary or ""))
+    for message in messages:
+        for name in ("content", "reasoning_content"):
+            if isinstance(texts := message.get(name), list):
+                message[name] = "".join(texts)
     return messages
