@@ -300,9 +300,22 @@ def test_one_member_of_four_cannot_falsify_the_cost_model(model, false_s):
     step_s = costs.compute_step_s(1000)
     for index in range(4000):
         compute_s = 1000 * step_s if index % 4 else false_s
-        costs.record_report(HopTimes(compute_s=compute_s, decode_row_count=1000, cached_position_count=10**6))
+        report = HopTimes(compute_s=compute_s, decode_row_count=1000, cached_position_count=10**6)
+        costs.record_report(str(index % 4), report)
     assert 0.5 < costs.compute_step_s(1000) / step_s < 2
     assert not costs.is_large
+
+
+@pytest.mark.parametrize("false_s", [1e-9, 1e9])
+@pytest.mark.parametrize("round_count", [1, 500])
+def test_many_reports_of_one_member_move_the_cost_model_by_a_bounded_factor(model, false_s, round_count):
+    costs = CostModel(model.layout, DEADLINES)
+    step_s = costs.compute_step_s(1000)
+    for index in range(round_count):
+        for member_id, compute_s in [(str(index % 3), 1000 * step_s), *[("liar", false_s)] * 50]:
+            report = HopTimes(compute_s=compute_s, decode_row_count=1000, cached_position_count=10**6)
+            costs.record_report(member_id, report)
+    assert 1 / 2.1 < costs.compute_step_s(1000) / step_s < 2.1
 
 
 def test_frame_takes_the_most_urgent_steps_and_the_others_follow_a_hop_later():

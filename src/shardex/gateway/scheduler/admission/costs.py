@@ -6,7 +6,9 @@ The block's shapes give a first estimate of each time, and the members' reports 
 excludes waiting, so an overload never looks like a slow model. `route_load` measures the waits, and the links.
 """
 
+import collections
 import math
+from collections.abc import Hashable
 from typing import NamedTuple
 
 from shardex.chain.hop_times import HopTimes
@@ -65,6 +67,7 @@ class CostModel:
         self._corrections = [1.0] * len(self._initial_times_s)
         self._common_correction = 1.0
         self._report_count: float = _MIN_REPORT_COUNT
+        self._recent_reporters = collections.deque[Hashable](maxlen=layout.block_count // 2)  # Of the applied reports.
         self._update_times()
 
     def compute_step_s(self, position_count: int) -> float:
@@ -95,13 +98,20 @@ class CostModel:
             return max(timeout_s, PROMPT_TIMEOUT_FACTOR * prompt.idle_s)
         return timeout_s
 
-    def record_report(self, report: HopTimes) -> float:
-        """Correct the times by one member's report. Return its time divided by the predicted one."""
+    def record_report(self, member: Hashable, report: HopTimes) -> float:
+        """Correct the times by one member's report. Return its time divided by the predicted one.
+
+        Half a chain's reports must lie between two of one member. So its false ones are at most a third of those that
+        count in a chain of 4 blocks, which moves the times by a factor of 2, however many it sends.
+        """
         terms_s = self._list_terms_s(report)
         predicted_s, measured_s = sum(terms_s), report.compute_s
         if not (predicted_s and measured_s):
             return 1.0
         ratio = _clamp_factor(measured_s / predicted_s)
+        if member in self._recent_reporters:
+            return ratio
+        self._recent_reporters.append(member)
         self._report_count = min(self._report_count + _COUNT_PER_REPORT, _MAX_REPORT_COUNT)
         factor = ratio ** (1 / self._report_count)
         self._common_correction *= factor

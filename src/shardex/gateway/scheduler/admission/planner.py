@@ -271,7 +271,7 @@ class Planner:
             stretch = min(_MAX_REPORTED_STRETCH, 1 + report.core_wait_s / report.compute_s)
             load.stretch += min(1.0, report.compute_s / _STRETCH_MEMORY_S) * (stretch - load.stretch)
         if len(load.manifest_ids) == 1 and (costs := self._costs.get(next(iter(load.manifest_ids)))):
-            load.cost_factor += _COST_FACTOR_GAIN * (costs.record_report(report) - load.cost_factor)
+            load.cost_factor += _COST_FACTOR_GAIN * (costs.record_report(member, report) - load.cost_factor)
         if len(load.manifest_ids) > 1:
             routes = [route for route in self.routes.values() if member in route.members]
             load.manifest_ids = {job.manifest_id for route in routes for job in (*route.prompts, *route.streams)}
