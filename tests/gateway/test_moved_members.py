@@ -5,7 +5,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, RENEWAL_JOB_COUNT
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, RENEWAL_JOB_COUNT, Claim
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.audit.rates import MAX_LAG_JOB_COUNT, MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
@@ -132,6 +132,83 @@ async def test_successor_counts_a_check_before_and_after_any_adoption(harness, g
     (adopter,) = [each for each in adopters if each.auditor.count_unresolved_checks()]
     adopter.kill()
     await assert_stays_paused(successor, "b", 2 * ADOPTION_DELAY_S)
+
+
+async def count_awaited_jobs(gateway, duration_s):
+    """Run jobs of member b for `duration_s`, as the only holder of its block, and return their number."""
+    member, manifest_id, job_count = gateway.members[1], gateway.harness.model.manifest.manifest_id, 0
+    gateway.directory.loaders.update({(manifest_id, index): [each] for index, each in enumerate(gateway.members)})
+    for _ in range(round(duration_s / 0.01)):
+        await asyncio.sleep(0.01)
+        if not member.lag.has_room():
+            gateway.auditor.expedite_checks(manifest_id)
+        elif is_owner(gateway):
+            member.lag.start_job()
+            member.lag.end_job(None, 10)
+            job_count += 1
+    return job_count
+
+
+@simulate
+async def test_only_holder_works_past_an_adopted_check_until_its_reserve_is_spent(harness, gateway):
+    successors = [await harness.start_gateway(each) for each in ("second", "third")]
+    harness.verdict_delay_s = 100
+    await gateway.run_request("b")
+    gateway.kill()
+    assert await count_awaited_jobs(successors[0], 10) == MIN_WINDOW_JOB_COUNT
+    successors[0].kill()
+    assert await count_awaited_jobs(successors[1], 20) == 0
+    await asyncio.sleep(100)
+    assert await count_awaited_jobs(successors[1], 10) > MAX_LAG_JOB_COUNT
+    await successors[1].run_request("b")
+    successors[1].kill()
+    await harness.move_members(restarted := await harness.start_gateway())
+    assert await count_awaited_jobs(restarted, 10) == MIN_WINDOW_JOB_COUNT
+
+
+@simulate
+async def test_only_holder_works_past_the_check_of_a_gateway_that_has_restarted(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    harness.verdict_delay_s = 100
+    await gateway.run_request("b")
+    gateway.kill()
+    await asyncio.sleep(2)
+    await harness.start_gateway()
+    assert await count_awaited_jobs(successor, 5) == MIN_WINDOW_JOB_COUNT
+
+
+@simulate
+async def test_return_to_the_gateway_of_an_open_check_does_not_restore_the_reserve(harness, gateway):
+    other = await harness.start_gateway("other")
+    harness.verdict_delay_s = 1000
+    await gateway.run_request("b")
+    job_counts = []
+    for scheduler in (other, gateway, other):
+        await harness.move_members(scheduler)
+        await asyncio.sleep(HANDOVER_DELAY_S)
+        job_counts.append(await count_awaited_jobs(scheduler, 10))
+    assert (job_counts[0], job_counts[2]) == (MIN_WINDOW_JOB_COUNT, 0)
+
+
+@simulate
+async def test_reserve_is_not_used_while_the_previous_scheduler_may_start_jobs(harness, gateway):
+    other = await harness.start_gateway("other")
+    gateway.auditor._claims._create_own_claims = lambda: dict.fromkeys(MEMBER_IDS, Claim(is_exclusive=True))
+    await harness.move_members(other)
+    assert await count_awaited_jobs(other, 10) == 0
+
+
+@simulate
+async def test_scheduler_that_cannot_read_the_claims_stays_within_the_window(harness, gateway):
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    with mock.patch.object(gateway.auditor._claims._rows._table, "refresh", asyncio.Event().wait):
+        assert 0 < await count_awaited_jobs(gateway, 20) <= MAX_LAG_JOB_COUNT
+
+
+@simulate
+async def test_scheduler_without_a_fault_writes_no_reserve(harness, gateway):
+    assert await count_awaited_jobs(gateway, 20) > 4 * MAX_LAG_JOB_COUNT
+    assert not await gateway.auditor._claims.reserves._counts.get_many(MEMBER_IDS)
 
 
 @simulate

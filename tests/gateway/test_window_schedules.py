@@ -13,7 +13,8 @@ STEP_COUNT = 25
 
 
 class Schedule:
-    def __init__(self, harness, seed):
+    def __init__(self, harness, seed, uses_reserve=False):
+        self.uses_reserve = uses_reserve
         self.harness, self.generator = harness, random.Random(seed)
         self.job_count = 0
         self.drawn_job_counts = {}  # Of each check without a verdict, by ticket ID.
@@ -39,6 +40,8 @@ class Schedule:
                 self.job_count += 1
                 gateway.members[1].lag.start_job()
                 gateway.members[1].lag.end_job(None, 10)
+            for each in self.harness.gateways.values() if self.uses_reserve else ():
+                each.auditor._claims.reserves.request_grant(each.members[1])
 
     async def end_stream(self, gateway, request):
         if gateway.task.done():
@@ -72,11 +75,12 @@ class Schedule:
 
 
 @pytest.mark.parametrize("seed", [16, 17, 32, 59, 111, 133, 181, 304, 325, 342])  # Each has exposed a defect.
-def test_no_schedule_exceeds_the_window(model, tmp_path, monkeypatch, caplog, seed):
+@pytest.mark.parametrize("uses_reserve", [False, True])
+def test_no_schedule_exceeds_the_window(model, tmp_path, monkeypatch, caplog, seed, uses_reserve):
     monkeypatch.setattr(lag, "MAX_LAG_JOB_COUNT", MAX_JOB_COUNT)
 
     async def run_schedule(harness, _):
-        await (schedule := Schedule(harness, seed)).run()
+        await (schedule := Schedule(harness, seed, uses_reserve)).run()
         assert 0 < max(schedule.lags) <= MAX_JOB_COUNT
 
     simulate(run_schedule)(model, tmp_path, monkeypatch, caplog)

@@ -11,6 +11,7 @@ import collections
 import contextlib
 import dataclasses
 import functools
+import itertools
 import logging
 import math
 from collections.abc import Callable, Coroutine, Iterator, Sequence
@@ -349,7 +350,13 @@ class Auditor:
             state.returned_check_ids.clear()
 
     def expedite_checks(self, manifest_id: str) -> None:
+        """A request has found no route. Also use the reserves of each block whose holders all have a full window."""
         self._batches.start_now(manifest_id)
+        loaders = (self._directory.loaders.get((manifest_id, index), []) for index in itertools.count())
+        for members in itertools.takewhile(bool, loaders):
+            if not any(each.lag.has_room() and not each.is_unresponsive for each in members):
+                for member in members:
+                    self._claims.reserves.request_grant(member)
 
     async def _count_paused_members(self) -> None:
         for member_id in self._node.registry.ownership.list_owned_ids(self._node.node_id):

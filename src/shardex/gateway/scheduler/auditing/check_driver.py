@@ -115,10 +115,10 @@ class CheckDriver:
             await self._release_edges()
 
     def block_window(self) -> None:
-        """Give the member no job until the verdict, because its lag since the checked job is unknown."""
+        """Give the member only its reserve until the verdict, because its lag since the checked job is unknown."""
         if not self.is_resolved:
             self._is_limiting_windows = self._is_pausing_holders = True
-            self._route.members[self._receipt.block_index].lag.block_until_resolved(get_check_id(self._receipt))
+            self._route.members[self._receipt.block_index].lag.open_uncounted_check(get_check_id(self._receipt))
 
     def release_windows(self) -> None:
         self._is_limiting_windows = False

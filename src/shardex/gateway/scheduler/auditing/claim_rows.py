@@ -34,13 +34,15 @@ RETRY_BATCH_DIVISOR = 8
 MAX_CONCURRENT_TRANSACTION_COUNT = 32
 GUEST_PREFIX = "guests/"  # Then a member ID and a slash, which is the marker, and a writer ID.
 _UNKNOWN_CLAIM = Claim(is_exclusive=True)
+_CHECK_ONLY_CLAIM = Claim(is_exclusive=True, is_guest=True, is_check_only=True)
+_CHECK_ONLY_VALUE = b"check-only"  # Of the key of a guest with that claim.
 
 _Claimants = tuple[frozenset[str], int]  # With the row's revision.
 _AddChange = Callable[[Transaction, str, frozenset[str]], frozenset[str]]  # Gets and returns a member's claimants.
 
 
 class _Join(NamedTuple):
-    guest_ids: set[str]
+    guests: dict[str, Claim]  # By writer ID, as the joining writer stores them.
     marker_revision: int
     copied_ids: set[str]  # The writers whose claim is in the joining writer's table.
 
@@ -93,7 +95,10 @@ class ClaimRows:
             if member_id in joins:
                 return self._add_join(transaction, member_id, claimant_ids, joins[member_id])
             if self._writer_id not in claimant_ids:
-                transaction.puts |= {f"{GUEST_PREFIX}{own_key}": b"", f"{GUEST_PREFIX}{member_id}/": b""}
+                transaction.puts |= {
+                    f"{GUEST_PREFIX}{own_key}": _CHECK_ONLY_VALUE if claim.is_check_only else b"",
+                    f"{GUEST_PREFIX}{member_id}/": b"",
+                }
             return claimant_ids
 
         for attempt_index in range(MAX_ATTEMPT_COUNT):
@@ -121,7 +126,7 @@ class ClaimRows:
 
     async def _read_joins(self, member_ids: list[str]) -> dict[str, _Join]:
         """Call this after reading the lists. While this writer is in none, no other adds to its table."""
-        joins, own_prefix = {each: _Join(set(), 0, set()) for each in member_ids}, self._table.get_store_key("")
+        joins, own_prefix = {each: _Join({}, 0, set()) for each in member_ids}, self._table.get_store_key("")
         prefixes = [f"{prefix}{each}/" for each in member_ids for prefix in (GUEST_PREFIX, own_prefix)]
         for start in range(0, len(prefixes), BATCH_KEY_COUNT):
             selectors = (Selector(each, is_prefix=True) for each in prefixes[start : start + BATCH_KEY_COUNT])
@@ -130,7 +135,8 @@ class ClaimRows:
                 if key.startswith(own_prefix):
                     joins[member_id].copied_ids.add(writer_id)
                 elif writer_id:
-                    joins[member_id].guest_ids.add(writer_id)
+                    is_check_only = entry.value == _CHECK_ONLY_VALUE
+                    joins[member_id].guests[writer_id] = _CHECK_ONLY_CLAIM if is_check_only else _UNKNOWN_CLAIM
                 else:
                     joins[member_id] = joins[member_id]._replace(marker_revision=entry.revision)
         return joins
@@ -139,11 +145,11 @@ class ClaimRows:
         self, transaction: Transaction, member_id: str, claimant_ids: frozenset[str], join: _Join
     ) -> frozenset[str]:
         transaction.conditions[f"{GUEST_PREFIX}{member_id}/"] = join.marker_revision
-        if self._writer_id in join.guest_ids:
+        if self._writer_id in join.guests:
             transaction.deletes.append(f"{GUEST_PREFIX}{member_id}/{self._writer_id}")
-        for writer_id in (claimant_ids | join.guest_ids | join.copied_ids) - {self._writer_id}:
-            if writer_id in claimant_ids or writer_id in join.guest_ids:
-                self._table.add_put(transaction, f"{member_id}/{writer_id}", _UNKNOWN_CLAIM)
+        for writer_id in (claimant_ids | join.guests.keys() | join.copied_ids) - {self._writer_id}:
+            if writer_id in claimant_ids or writer_id in join.guests:
+                self._table.add_put(transaction, f"{member_id}/{writer_id}", join.guests.get(writer_id, _UNKNOWN_CLAIM))
             else:
                 self._table.add_delete(transaction, f"{member_id}/{writer_id}")
         return claimant_ids | {self._writer_id}

@@ -8,7 +8,8 @@ A gateway has a claim on each member that it owns, or still has running jobs or 
 - So a claim is void once its gateway's log has no duties. A scheduler that the claim hinders then removes it.
 
 For example, gateway A crashes with one open check, of member M, and B takes over its members. A's claims keep them all
-from work until C adopts A's log. B then removes those claims, and only M waits, until C has its verdict.
+from work until C adopts A's log. B then removes those claims, and only M is limited to its reserve (see `reserves`),
+until C has its verdict.
 
 No claim is written periodically. A scheduler asks for the renewal of the others' claims on a member by rewriting its
 own. So the writes follow the moved members' jobs, however long their old streams last.
@@ -21,10 +22,11 @@ from collections.abc import Callable, Iterable
 from shardex.accounting import layout
 from shardex.accounting.log import decode_heads
 from shardex.accounting.writer import LedgerWriter
-from shardex.audit.lag import Claim
+from shardex.audit.lag import RENEWAL_JOB_COUNT, Claim
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.scheduler.auditing.claim_rows import ClaimRows
+from shardex.gateway.scheduler.auditing.reserves import Reserves
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.registry import Registry
@@ -50,6 +52,7 @@ class Claims:
     ) -> None:
         self._store = registry.store
         self._rows = ClaimRows(registry.store, writer.writer_id, self._apply_claim)
+        self.reserves = Reserves(registry.store, self._is_claimed, self._rows.refresh)
         self._ownership = registry.ownership
         self._directory = directory
         self._writer = writer
@@ -76,6 +79,7 @@ class Claims:
         await run_together(
             self._rows.run(),
             run_periodically(self._update_own_claims, UPDATE_INTERVAL_S),
+            run_periodically(self._update_windows, UPDATE_INTERVAL_S),
             run_periodically(self._remove_void_claims, UPDATE_INTERVAL_S),
         )
 
@@ -85,9 +89,11 @@ class Claims:
         self._apply_own_claims(self._owned_members.values())
 
     def has_claim(self, member_id: str) -> bool:
-        """Return whether the mirror has an exclusive claim of this gateway, and so every other claim too."""
+        """Return whether the mirror has this gateway's claim as the member's owner, and so every other claim too."""
         claim = self._rows.get_own_claim(member_id)
-        return not self._is_mirror_stale and claim is not None and claim.is_exclusive and not claim.is_guest
+        if self._is_mirror_stale or claim is None:
+            return False
+        return claim.is_exclusive and not (claim.is_guest or claim.is_check_only)
 
     async def claim_members(self, member_ids: Iterable[str], is_exclusive: bool) -> None:
         """Durably claim the members of checks that the writer is about to adopt, or to open with a close.
@@ -115,7 +121,8 @@ class Claims:
             is_owned = member_id in self._owned_members
             if is_exclusive or is_owned or stored is None:
                 is_guest = not is_owned and (stored is None or stored.is_guest)
-                claims[member_id] = Claim(is_exclusive or is_owned, stored.running_count if stored else 0, is_guest)
+                running_count, is_check_only = stored.running_count if stored else 0, is_exclusive and not is_owned
+                claims[member_id] = Claim(is_exclusive or is_owned, running_count, is_guest, is_check_only)
         await self._rows.write_claims(claims)
         await self._rows.include_own_writes()
         self._requested_ids -= claims.keys()  # Joining stores the earlier claims as exclusive, which is no request.
@@ -155,10 +162,28 @@ class Claims:
                 raise
             await self._rows.include_own_writes()  # For `has_claim`.
 
+    async def _update_windows(self) -> None:
+        """Read the claims, because a watch may lag by any number of jobs. Then update the reserves."""
+        async with self._write_lock:
+            job_counts = {member: member.lag.count_unconfirmed_jobs() for member in self._owned_members.values()}
+            if max(job_counts.values(), default=0) >= RENEWAL_JOB_COUNT:
+                await self._rows.refresh()
+                for member, job_count in job_counts.items():
+                    if self._is_claimed(member):
+                        member.lag.confirm_claims(job_count)
+            await self.reserves.update_counts()
+
+    def _is_claimed(self, member: MemberState) -> bool:
+        return self.is_owned(member) and self.has_claim(member.member_id)
+
     def _take_renewals(self) -> dict[str, Claim]:
         """Return the answers to the requests that need not wait for a verdict."""
         members = [each for each in self._departed_members if each.member_id in self._requested_ids]
-        renewals = {each.member_id: claim for each in members if (claim := each.lag.create_renewal())}
+        renewals = {
+            each.member_id: claim
+            for each in members
+            if (claim := each.lag.create_renewal(self._rows.get_own_claim(each.member_id)))
+        }
         self._requested_ids = {each.member_id for each in members} - renewals.keys()
         return dict(sorted(renewals.items()))
 
@@ -196,8 +221,12 @@ class Claims:
         claims = self._rows.claims.get(member_id, {})
         other_claims = {key: claim for key, claim in claims.items() if key != self._writer.writer_id}
         if self._ownership.get_scheduler_id(member_id) == self._gateway_id:
-            self._owned_members[member_id] = member = self._directory.get_member(member_id)
+            member = self._directory.get_member(member_id)
+            if not self.is_owned(member):
+                member.lag.share_with_successors()
+            self._owned_members[member_id] = member
             member.lag.start_ownership()
+            self.reserves.drop_grant(member, is_owned=True)
             self._apply_own_claims([member])
             for writer_id, claim in other_claims.items():
                 self._apply_other_claim(member, writer_id, claim)
@@ -205,6 +234,7 @@ class Claims:
             self._departed_members.add(departed)
             departed.lag.resolve_check(self)
             departed.lag.end_ownership()
+            self.reserves.drop_grant(departed, is_owned=False)
             for writer_id in other_claims:
                 self._apply_other_claim(departed, writer_id, None)
 
@@ -233,3 +263,4 @@ class Claims:
                 member.lag.resolve_check(self)
             else:
                 member.lag.block_until_resolved(self)
+                self.reserves.drop_grant(member, is_owned=True)
