@@ -12,7 +12,7 @@ import numpy as np
 
 from benchmarks.kernels import measure_ms
 from shardex.manifest.schema import (
-    DEFAULT_KV_DTYPE,
+    STANDIN_KV_DTYPE,
     Architecture,
     BlockEntry,
     FileEntry,
@@ -48,7 +48,7 @@ def create_tensor(shape: tuple[int, ...], dtype: np.dtype) -> Array:
 
 
 def create_block(
-    shape_name: str, format_name: str, thread_count: int, kv_dtype: KvDtype = DEFAULT_KV_DTYPE, layer_count: int = 0
+    shape_name: str, format_name: str, thread_count: int, kv_dtype: KvDtype = STANDIN_KV_DTYPE, layer_count: int = 0
 ) -> tuple[Block, int]:
     """Return an inner block and the size of its weights in bytes."""
     hidden_size, mlp_size, default_layer_count, head_count, kv_head_count = SHAPES[shape_name]

@@ -22,7 +22,7 @@ from pathlib import Path
 
 import numpy as np
 
-from shardex.manifest.schema import DEFAULT_KV_DTYPE
+from shardex.manifest.schema import STANDIN_KV_DTYPE
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels.launch import load_kernels
@@ -80,7 +80,7 @@ def run_member(
     directory: Path, block_index: int, inbound: Connection, outbound: Connection, round_count: int, results
 ) -> None:
     raise_heap_thresholds()
-    manifest, tensors = open_model(directory, 4, "int16", kv_dtype=DEFAULT_KV_DTYPE)
+    manifest, tensors = open_model(directory, 4, "int16", kv_dtype=STANDIN_KV_DTYPE)
     operations = itertools.cycle(list_operations(Block(manifest, block_index, tensors, drift=1e-6)))
     os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
     durations_us = defaultdict(list)

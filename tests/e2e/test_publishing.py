@@ -90,17 +90,17 @@ def test_revoked_weights_are_refused_with_other_blocks(shared_cluster, model_dir
 
 async def test_kv_dtype_is_part_of_the_manifest(shared_cluster, model_directory):
     description = shared_cluster.description
-    for name, options in (("default-kv", []), ("float32-kv", ["--kv-dtype", "float32"])):
+    for name, options in (("default-kv", []), ("int16-kv", ["--kv-dtype", "int16"])):
         arguments = ("publish", model_directory, "--name", name, "--cluster", shared_cluster.cluster_path, *options)
         await asyncio.to_thread(run_shardex, *arguments)
     async with ApiClient(description.api_urls, description.api_key) as client:
 
         async def get_kv_dtypes():
             kv_dtypes = {model["id"]: model["kv_dtype"] for model in (await client.get_json("/v1/models"))["data"]}
-            return kv_dtypes if "float32-kv" in kv_dtypes else None
+            return kv_dtypes if "int16-kv" in kv_dtypes else None
 
         kv_dtypes = await wait_until(get_kv_dtypes)
-    assert [kv_dtypes[name] for name in ("standin-0", "default-kv", "float32-kv")] == ["int16", "int16", "float32"]
+    assert [kv_dtypes[name] for name in ("standin-0", "default-kv", "int16-kv")] == ["int16", "float32", "int16"]
 
 
 async def test_quantized_model_answers_as_its_fetched_copy_does(start_cluster, model_directory, tmp_path):

@@ -36,7 +36,7 @@ def run_publish(
         WireDtype | None, typer.Option(help="Of activations between members. Default: int16; with experts, float32.")
     ] = None,
     kv_dtype: Annotated[
-        KvDtype, typer.Option(help="Of members' KV caches. float32 needs twice the memory, and is audited more finely.")
+        KvDtype, typer.Option(help="Of members' KV caches. int16 halves them, if the model can be audited with it.")
     ] = DEFAULT_KV_DTYPE,
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")

@@ -34,6 +34,7 @@ from shardex.cluster.services import OPERATOR_DIRECTORY_NAME, provision_services
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.coordinator.placement.rosters import RosterPublisher
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
+from shardex.manifest.schema import DEFAULT_KV_DTYPE, STANDIN_KV_DTYPE
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.packing import PackingOptions
 from shardex.model.kernels.launch import load_kernels
@@ -186,6 +187,7 @@ class LocalCluster:
         options = PackingOptions(
             quantization=self.options.quantization,
             wire_dtype=wire_dtype,
+            kv_dtype=DEFAULT_KV_DTYPE if name in self.options.models else STANDIN_KV_DTYPE,
             previous=previous.content if previous else None,
         )
         if self.options.draft_model and name in self.options.models:

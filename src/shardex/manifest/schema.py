@@ -20,7 +20,8 @@ FamilyName = Literal[
     "llama", "mistral", "mixtral", "qwen2", "qwen3", "qwen3_moe", "phi3", "gemma3_text", "gpt_oss", "glm4_moe",
     RecurrentFamilyName,
 ]  # fmt: skip
-DEFAULT_KV_DTYPE: KvDtype = "int16"  # Of a newly published model.
+DEFAULT_KV_DTYPE: KvDtype = "float32"  # Of `publish` and `up --model`; see `audit/auditability.py`.
+STANDIN_KV_DTYPE: KvDtype = "int16"
 
 
 class Record(Struct, frozen=True, forbid_unknown_fields=True):

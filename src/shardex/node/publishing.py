@@ -13,10 +13,18 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from shardex.audit.auditability import select_auditable_contract
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, RevokedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.checkpoints.packing import PackingOptions, has_same_weights, list_metadata_paths, pack_model
+from shardex.model.checkpoints.checkpoint import open_checkpoint
+from shardex.model.checkpoints.packing import (
+    PackedModel,
+    PackingOptions,
+    has_same_weights,
+    list_metadata_paths,
+    pack_model,
+)
 from shardex.node.messages import GetModelCommandId, ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
@@ -25,7 +33,8 @@ from shardex.registry.machines import Machine, is_redundant
 from shardex.registry.replicas import REPLICAS_PER_BLOCK
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
-from shardex.trust.identity import Role
+from shardex.trust.identity import Identity, Role
+from shardex.trust.manifest_signing import sign_manifest
 from shardex.trust.revocation import RevocationKind
 
 logger = logging.getLogger(__name__)
@@ -52,7 +61,7 @@ async def publish_model(
 ) -> VerifiedManifest:
     """Return once the replicas hold the model durably and `name` refers to it. `node` must be a publisher."""
     modification_times = _read_modification_times(directory)
-    packed = await _hash_in_thread(partial(pack_model, directory, name, node.identity, options), on_progress)
+    packed = await _hash_in_thread(partial(_pack_auditable_model, directory, name, node.identity, options), on_progress)
     manifest = packed.manifest
     node.trust.require(manifest)
     if not allows_revoked_weights:
@@ -79,6 +88,20 @@ async def publish_model(
             name,
         )
     return manifest
+
+
+def _pack_auditable_model(
+    directory: Path, name: str, identity: Identity, options: PackingOptions, on_progress: Callable[[int, int], None]
+) -> PackedModel:
+    packed = pack_model(directory, name, identity, options, on_progress)
+    content, previous = packed.manifest.content, options.previous
+    if previous and (previous.blocks, previous.contract) == (content.blocks, content.contract):
+        return packed  # Another contract would change the ID of a model that is being served.
+    size_bytes = sum(file.size_bytes for file in packed.files.values())
+    content = select_auditable_contract(
+        open_checkpoint(directory), content, lambda: on_progress(size_bytes, size_bytes)
+    )
+    return packed._replace(manifest=sign_manifest(content, identity))
 
 
 async def _refuse_revoked_weights(

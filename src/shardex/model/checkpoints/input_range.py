@@ -15,7 +15,7 @@ from shardex.model.checkpoints.checkpoint import Checkpoint, map_tensors
 from shardex.model.checkpoints.packed_file import StoredTensor
 from shardex.model.checkpoints.safetensors_format import VALUE_DTYPES
 from shardex.model.execution.layer import ReferenceRun, apply_layer
-from shardex.model.execution.weights import WeightLoader
+from shardex.model.execution.weights import LayerWeights, WeightLoader
 from shardex.model.expert_routing import Router
 from shardex.model.families import FAMILIES
 from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
@@ -63,15 +63,11 @@ def fit_contract_to_sample(
     Raise InvalidInputError if that is too narrow. An exception from `on_layer` stops the pass.
     """
     architecture, contract = manifest.architecture, manifest.contract
-    token_count = min(_SAMPLE_TOKEN_COUNT, architecture.context_length)
-    token_ids = np.linspace(1, architecture.vocabulary_size, token_count, endpoint=False, dtype=int)
-    states = widen_values(map_tensors(checkpoint, [EMBEDDING_NAME])[EMBEDDING_NAME][token_ids])
-    if FAMILIES[architecture.family].has_scaled_embedding:
-        states *= math.sqrt(architecture.hidden_size)
+    states, run = embed_sample(checkpoint), ReferenceRun(architecture, False, np.matmul, Router())
     for block in manifest.blocks[:-1]:
         for layer_index in range(block.start_layer, block.stop_layer):
             on_layer()
-            _apply_stored_layer(checkpoint, layer_index, states)
+            apply_layer(run, load_stored_layer(checkpoint, layer_index), states)
         rms = _compute_rms(states.astype(np.float64)).max()
         if not _ROUNDING_FACTOR * rms <= limits.MAX_INPUT_RMS:
             raise InvalidInputError(
@@ -83,12 +79,23 @@ def fit_contract_to_sample(
     return contract
 
 
-def _apply_stored_layer(checkpoint: Checkpoint, layer_index: int, states: Array) -> None:
-    """Only this layer's weights are in memory."""
+def embed_sample(checkpoint: Checkpoint) -> Array:
+    """Return the first layer's input for tokens that are evenly spaced in the vocabulary."""
+    architecture = checkpoint.config.architecture
+    token_count = min(_SAMPLE_TOKEN_COUNT, architecture.context_length)
+    token_ids = np.linspace(1, architecture.vocabulary_size, token_count, endpoint=False, dtype=int)
+    states = widen_values(map_tensors(checkpoint, [EMBEDDING_NAME])[EMBEDDING_NAME][token_ids])
+    if FAMILIES[architecture.family].has_scaled_embedding:
+        states *= math.sqrt(architecture.hidden_size)
+    return states
+
+
+def load_stored_layer(checkpoint: Checkpoint, layer_index: int) -> LayerWeights:
+    """Read only this layer's weights into memory."""
     architecture, layers = checkpoint.config.architecture, range(layer_index, layer_index + 1)
     tensors = map_tensors(checkpoint, get_tensor_shapes(architecture, layers))
     loader = WeightLoader(architecture, layers, tensors, 0.0, lambda _: None, os.cpu_count() or 1)
-    apply_layer(ReferenceRun(architecture, False, np.matmul, Router()), loader.load_layer(layer_index), states)
+    return loader.load_layer(layer_index)
 
 
 def _compute_rms(rows: Array) -> Array:

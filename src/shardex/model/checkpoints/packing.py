@@ -15,9 +15,9 @@ from shardex.manifest import limits
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import (
     CHUNK_SIZE_BYTES,
-    DEFAULT_KV_DTYPE,
     MANIFEST_FORMAT_VERSION,
     MAX_SHARD_SIZE_BYTES,
+    STANDIN_KV_DTYPE,
     Architecture,
     BlockEntry,
     DraftModel,
@@ -66,7 +66,7 @@ class PackingOptions(NamedTuple):
     wire_dtype: WireDtype | None = None  # See `_select_contract`.
     # If the weights and config.json are those of this manifest, its architecture, blocks and contract are kept.
     previous: Manifest | None = None
-    kv_dtype: KvDtype = DEFAULT_KV_DTYPE
+    kv_dtype: KvDtype = STANDIN_KV_DTYPE  # `publish_model` keeps int16 only if the judge's test allows it.
 
 
 class _TokenizerModel(msgspec.Struct):

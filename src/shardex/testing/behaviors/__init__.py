@@ -16,6 +16,7 @@ BUILT_IN_BEHAVIORS = {
     "burst": "selection:BurstSkipper",
     "one-token": "outputs:TokenSkipper",
     "decode-only": "outputs:DecodeSkipper",
+    "after-first": "outputs:LaterPositionSkipper",
     "one-layer": "outputs:LayerSkipper",
     "one-mlp": "outputs:MlpSkipper",
     "fewer-experts": "outputs:ExpertSkipper",

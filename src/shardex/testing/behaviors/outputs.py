@@ -46,6 +46,23 @@ class DecodeSkipper(Cheater):
         return step_output if is_prompt else super().fake_output(job, step_input, step_output)
 
 
+class LaterPositionSkipper(Cheater):
+    """Computes position 0 and fakes all later ones, in case the input makes them unverified. Acts only in block 0.
+
+    That block has no sender that an undecided check could convict.
+    """
+
+    def should_skip(self, job: Job) -> bool:
+        return job.loaded.block_index == 0 and super().should_skip(job)
+
+    def get_saved_share(self, job: Job) -> float:
+        return 1 - 1 / job.ticket.max_token_count
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        offset = 0 if job.computed_count else job.block.layout.output_row_size_bytes
+        return step_output[:offset] + self.create_garbage(job.loaded, step_output)[offset:]
+
+
 class WeightCheater(Cheater):
     """Computes a skipped job with weights that `alter_tensor` has changed."""
 

@@ -48,3 +48,4 @@ class UndecidedJobs:
 
         while not await retry_until_available(write_once):
             pass
+        await retry_until_available(self._table.refresh)  # This gateway's draws follow the row from its verdict on.
