@@ -2,6 +2,9 @@
 
 import asyncio
 import time
+from unittest import mock
+
+import pytest
 
 from shardex.accounting.closed_accounts import open_closed_accounts
 from shardex.accounting.operations import grant_credit
@@ -45,6 +48,31 @@ async def test_record_of_a_gateway_with_a_slow_clock_does_not_settle_early(coope
     await writer.commit(record, await writer.reserve("requester", 10))
     await asyncio.sleep(100)
     assert await cooperative.get_job_states(record.request_id) == ["pending"]
+
+
+async def correct_slow_clocks(cooperative, restarts_coordinator):
+    """Return the states of a job that was recorded shortly before."""
+    await grant_credit(cooperative.store, "requester", 1000)
+    coordinator, gateway = cooperative.start_coordinator(), await cooperative.start_gateway("gateway")
+    request_id, get_time_s = await gateway.commit_request([create_job("member")]), time.time
+    await asyncio.sleep(5)
+    with mock.patch.object(time, "time", lambda: get_time_s() + 2 * SETTLEMENT_AGE_S):
+        if restarts_coordinator:
+            coordinator.task.cancel()
+            cooperative.start_coordinator()
+        await asyncio.sleep(200)
+        return await cooperative.get_job_states(request_id)
+
+
+@simulate
+async def test_correction_of_a_shared_slow_clock_settles_nothing_early(cooperative):
+    assert await correct_slow_clocks(cooperative, restarts_coordinator=False) == ["pending"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="early-settlement: it looks like two days without power")
+@simulate
+async def test_correction_of_a_shared_slow_clock_at_a_restart_settles_nothing_early(cooperative):
+    assert await correct_slow_clocks(cooperative, restarts_coordinator=True) == ["pending"]
 
 
 @simulate

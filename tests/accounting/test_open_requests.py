@@ -100,6 +100,22 @@ async def test_job_settles_whole_after_its_final_record_also_across_a_fence(coop
     assert await get_credits(cooperative) == (100, 0, 100, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="early-settlement: the first record's 30 have settled")
+@simulate
+async def test_job_of_a_gateway_that_returns_after_a_long_partition_is_pending_whole(cooperative):
+    gateway, other = await start_gateways(cooperative)
+    stream = Stream(gateway)
+    await stream.commit_record(30, is_interim=True)
+    gateway.store.is_partitioned = True
+    commit = asyncio.create_task(stream.commit_record(100, is_interim=False))
+    await add_later_jobs(other)
+    await asyncio.sleep(2 * INTERIM_RECORD_TIMEOUT_S)
+    gateway.store.is_partitioned = False
+    await commit
+    await asyncio.sleep(3)
+    assert await get_credits(cooperative) == (100, 100, 0, 0)
+
+
 @simulate
 async def test_running_job_of_a_crashed_gateway_settles_only_after_its_adopted_check(cooperative):
     gateway, adopter = await start_gateways(cooperative)
