@@ -13,6 +13,7 @@ from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import derive_rates
 from shardex.errors import NotFoundError
 from shardex.gateway.scheduler.auditing import auditor, check_batches, checker
+from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.ledger.records import Disposition
 from shardex.ledger.views import Standing
@@ -84,6 +85,16 @@ async def test_ends_of_an_overdue_edge_are_paused_only_until_it_arrives(harness,
     for delay_s, expected_ids in ((1, []), (3, ["a", "b"]), (8, [])):
         await asyncio.sleep(delay_s)
         assert gateway.list_paused_ids() == expected_ids
+
+
+@simulate
+async def test_pair_that_sends_its_edges_late_delays_other_checks_only_once(harness, gateway):
+    harness.members[0].transfer_duration_s = harness.members[1].transfer_duration_s = 10
+    with mock.patch.object(RouteEvidence, "estimate_memory_bytes", return_value=1 << 40):  # One check at a time.
+        for drawn_ids in "aaaaaaaad":
+            await gateway.run_request(drawn_ids)
+        await asyncio.sleep(15)
+    assert ("d", 10) in harness.judged_jobs
 
 
 @simulate

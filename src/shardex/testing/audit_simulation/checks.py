@@ -15,7 +15,7 @@ from shardex.registry.suspensions import SUSPENSION_DURATION_S, compute_witness_
 from shardex.testing.audit_simulation.gateways import Gateways
 from shardex.testing.audit_simulation.payments import Ledger
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
-from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
+from shardex.transport.calls import DEADLINE_BYTES_PER_S
 
 ROUND_TRIP_S = 0.04
 COMMIT_DELAY_S = 0.1
@@ -204,7 +204,7 @@ class Check:
             if member.outage_count or self.has_lost_edge(index) or self._is_between_schedulers(member):
                 end_s = start_s + ROUND_TRIP_S
             elif self._is_withholding(member):  # It sends wrong bytes, as slowly as the transport allows.
-                end_s = start_s + compute_fetch_timeout_s(size_bytes) + size_bytes / MIN_PROGRESS_BYTES_PER_S
+                end_s = start_s + compute_fetch_timeout_s(size_bytes) + size_bytes / DEADLINE_BYTES_PER_S
             else:  # An uplink sends one edge at a time.
                 sent_at_s = max(start_s, member.uplink_free_at_s) + size_bytes / member.uplink_bytes_per_s
                 member.uplink_free_at_s = max(member.uplink_free_at_s, min(sent_at_s, success_s))

@@ -5,6 +5,11 @@ import collections
 import contextlib
 from collections.abc import AsyncIterator
 
+from shardex.clock import get_monotonic_s
+from shardex.ledger.receipt import Receipt
+
+SEPARATION_DURATION_S = 600.0
+
 
 class ByteBudget:
     """Each `queue_id` has its own FIFO queue and may always hold one reservation, so no queue starves another."""
@@ -30,7 +35,29 @@ class ByteBudget:
 
 
 class EvidenceBudgets:
+    """A member can stall the fetch of its edge until its deadline, which must not delay other members' checks.
+
+    So its checks leave the shared budget, and run one at a time, for SEPARATION_DURATION_S after an overdue edge.
+    Suspension checks always do.
+    """
+
     def __init__(self, limit_bytes: int) -> None:
-        self.checks = ByteBudget(limit_bytes)  # By manifest ID.
-        # One at a time per member ID, and separate, because a suspended member can stall the fetch of its edge.
-        self.suspension_checks = ByteBudget(0)
+        self._separated_until_s: dict[str, float] = {}  # By member ID.
+        self._shared = ByteBudget(limit_bytes)  # By manifest ID.
+        self._separate = ByteBudget(0)  # By member ID.
+
+    def record_overdue_edge(self, member_id: str) -> None:
+        self._separated_until_s[member_id] = get_monotonic_s() + SEPARATION_DURATION_S
+
+    def _is_separated(self, member_id: str) -> bool:
+        return get_monotonic_s() < self._separated_until_s.get(member_id, 0.0)
+
+    @contextlib.asynccontextmanager
+    async def reserve_bytes(self, receipt: Receipt, size_bytes: int, is_suspension_check: bool) -> AsyncIterator[None]:
+        if not (is_suspension_check or self._is_separated(receipt.member_id)):
+            async with self._shared.reserve_bytes(receipt.manifest_id, size_bytes):
+                if not self._is_separated(receipt.member_id):
+                    yield
+                    return
+        async with self._separate.reserve_bytes(receipt.member_id, size_bytes):
+            yield

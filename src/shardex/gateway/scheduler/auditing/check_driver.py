@@ -203,14 +203,11 @@ class CheckDriver:
             self._round_snapshot = self._get_snapshot()
             self._reservation = contextlib.AsyncExitStack()
             size_bytes = self._route.estimate_memory_bytes()
-            await self._reservation.enter_async_context(
-                self._budgets.suspension_checks.reserve_bytes(self._receipt.member_id, size_bytes)
-                if self.is_resolved
-                else self._budgets.checks.reserve_bytes(self._receipt.manifest_id, size_bytes)
-            )
+            reservation = self._budgets.reserve_bytes(self._receipt, size_bytes, self.is_resolved)
+            await self._reservation.enter_async_context(reservation)
         self._edges = dict(list(self._edges.items())[-1:])
         delay_s = compute_overdue_delay_s(self._route.get_edge_size_bytes(edge_index))
-        timer = asyncio.get_running_loop().call_later(delay_s, self._set_pause, edge_index, True)
+        timer = asyncio.get_running_loop().call_later(delay_s, self._handle_overdue_edge, edge_index)
         try:
             edge = await self._route.load_edge(edge_index, self._receipt.block_index, self._data_directory)
         except BetweenSchedulersError:
@@ -223,6 +220,10 @@ class CheckDriver:
             return policy.EdgeState.MISSING
         self._edges[edge_index] = edge
         return policy.EdgeState.LOADED
+
+    def _handle_overdue_edge(self, edge_index: int) -> None:
+        self._set_pause(edge_index, True)
+        self._budgets.record_overdue_edge(self._receipt.member_id)
 
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for index in self._route.list_holder_indices(edge_index):
