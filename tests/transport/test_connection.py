@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import random
 import ssl
 import sys
 import tracemalloc
@@ -262,6 +263,32 @@ async def test_incomplete_messages_of_one_peer_share_a_limit(server, client, mon
     first.close()
     await wait_until(lambda: len(server.connections) == 1)
     await send_incomplete_message(client, server)
+
+
+async def test_incomplete_messages_of_all_peers_share_a_memory_limit(server, client, create_credentials, monkeypatch):
+    monkeypatch.setattr("shardex.transport.incomplete_messages.MAX_MEMORY_BYTES", 2 << 14)
+    stalled = [await send_incomplete_message(Endpoint(create_credentials(Role.MEMBER)), server) for _ in range(6)]
+    messages = [message for each in server.connections for message in each._reassemblies.values()]
+    assert len(messages) == 6 and sum(len(message.content) for message in messages) <= 2 << 14
+    (await client.connect("127.0.0.1", server.port)).send(Note(payload := random.Random(0).randbytes(3_000_000)))
+    assert await server.notes.get() == payload
+    assert not any(connection.is_closed for connection in stalled)
+
+
+@pytest.mark.parametrize("cause", ["failed disk", "MAX_FILE_BYTES", "MAX_FILE_COUNT"])
+async def test_oldest_incomplete_message_gives_way_at_the_limit(
+    server, create_credentials, monkeypatch, tmp_path, cause
+):
+    monkeypatch.setattr("shardex.transport.incomplete_messages.MAX_MEMORY_BYTES", 2 << 14)
+    server.incomplete_messages.directory = tmp_path / "missing" if cause == "failed disk" else tmp_path
+    if cause != "failed disk":
+        monkeypatch.setattr(f"shardex.transport.incomplete_messages.{cause}", 0)
+    oldest, *others = [
+        await send_incomplete_message(Endpoint(create_credentials(Role.MEMBER)), server) for _ in range(3)
+    ]
+    await asyncio.wait_for(oldest.wait_closed(), TIMEOUT_S)
+    for connection in others:
+        assert await connection.call(Generate(1), TIMEOUT_S) == b"\0"
 
 
 async def test_incomplete_message_times_out_and_a_complete_one_does_not(server, client, monkeypatch):

@@ -234,10 +234,10 @@ class Connection(TlsStream):
             raise TooLargeError(f"message size_bytes={chunk.total_size_bytes} exceeds {self.max_message_size_bytes}")
         reassembly = self._pop_reassembly(chunk.priority) or Reassembly(chunk)
         if not chunk.total_size_bytes:
-            self._charge_allowance(len(reassembly.content))
+            self._charge_allowance(reassembly.received_bytes)
             return False
         if reassembly.add_chunk(chunk):
-            self._handle_messages(memoryview(reassembly.content), is_reassembled=True)
+            self._handle_messages(memoryview(reassembly.read_content()), is_reassembled=True)
         else:
             self._keep_reassembly(chunk.priority, reassembly)
         return True
@@ -247,7 +247,8 @@ class Connection(TlsStream):
         if allowance := self.allowance:
             reason = f"a message was incomplete {CHUNK_TIMEOUT_S:g} s after its latest chunk"
             self._chunk_timers[priority] = self._loop.call_later(CHUNK_TIMEOUT_S, self.close, reason)
-            allowance.incomplete_bytes += len(reassembly.content)
+            allowance.incomplete_bytes += reassembly.received_bytes
+            self._dispatcher.incomplete_messages.add_message(reassembly, self.close)
             if allowance.incomplete_bytes > allowance.max_incomplete_bytes:
                 raise TooLargeError(f"the peer's incomplete messages exceed {allowance.max_incomplete_bytes} bytes")
 
@@ -255,7 +256,8 @@ class Connection(TlsStream):
         reassembly = self._reassemblies.pop(priority, None)
         if reassembly and self.allowance:
             self._chunk_timers.pop(priority).cancel()
-            self.allowance.incomplete_bytes -= len(reassembly.content)
+            self.allowance.incomplete_bytes -= reassembly.received_bytes
+            self._dispatcher.incomplete_messages.remove_message(reassembly)
         return reassembly
 
     def _advance_window(self) -> None:

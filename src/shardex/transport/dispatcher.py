@@ -8,6 +8,7 @@ from typing import Annotated, Any, Generic, NamedTuple, Protocol, TypeVar
 import msgspec
 
 from shardex.errors import ProtocolError, UnauthorizedError, UnavailableError
+from shardex.transport.incomplete_messages import IncompleteMessages
 from shardex.transport.messages import TRANSPORT_MESSAGE_TYPES, Message, Request
 from shardex.trust.identity import Role
 
@@ -40,6 +41,7 @@ def _create_union(member_types: Iterable[type]) -> Any:
 class Dispatcher(Generic[ConnectionT]):
     def __init__(self) -> None:
         self.backlogged_connections: set[ConnectionT] = set()  # Maintained by the connections.
+        self.incomplete_messages = IncompleteMessages()  # Likewise.
         self._message_routes: dict[type, _Route] = {}
         self._request_routes: dict[str, tuple[type, _Route]] = {}
         self._connect_callbacks: list[Callable[[ConnectionT], None]] = []
