@@ -12,6 +12,8 @@ import anthropic
 import openai
 import psutil
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as HttpServer
 
 from shardex.cluster.description import ClusterDescription
 from shardex.errors import InsufficientCreditError
@@ -252,3 +254,37 @@ async def test_held_stream_avoids_the_gateway_of_its_scheduler_unless_no_other_a
                     assert (await response.read()).endswith(b"[DONE]\n\n")
         await wait_until(lambda: not scheduler.api._scheduler.open_count)
         assert frontend.api._links.remote_stream_count - initial_count == remote_count
+
+
+@contextlib.asynccontextmanager
+async def connect_to_handler(handle_post):
+    """Yield a client of a server that stands for a reverse proxy in front of the gateways."""
+
+    async def report_readiness(_):
+        return web.Response()
+
+    application = web.Application()
+    application.add_routes([web.get("/readyz", report_readiness), web.post("/{path:.*}", handle_post)])
+    async with HttpServer(application) as server, ResumingClient([str(server.make_url(""))], "key") as client:
+        yield client
+
+
+async def test_stream_that_ends_normally_before_its_final_event_is_resumed():
+    async def send_events(request):
+        is_resumed = request.headers.get("Last-Event-ID") == "0:1"
+        body = b'data: {"n":2}\n\ndata: [DONE]\n\n' if is_resumed else b'data: {"n":1}\n\nid: 0:1\n\n'
+        return web.Response(body=body, content_type="text/event-stream")
+
+    async with connect_to_handler(send_events) as client:
+        assert [event async for event in client.stream_events(PATH, {})] == [{"n": 1}, {"n": 2}]
+
+
+async def test_token_count_is_repeated_after_a_lost_connection():
+    statuses = [502, 200]
+
+    async def send_status(_):
+        return web.Response(status=statuses.pop(0))
+
+    async with connect_to_handler(send_status) as client:
+        (response,) = [part async for part in client.send_request("POST", "/v1/messages/count_tokens", {}, b"{}")]
+    assert response.status == 200

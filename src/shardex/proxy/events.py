@@ -4,26 +4,37 @@ An event is passed on only once an event ID, or the end of the response, follows
 are exactly those that `Last-Event-ID` names, wherever the connection breaks.
 """
 
+import re
 import secrets
 
 from shardex.gateway.frontend.event_ids import HOLD_HEADER, LAST_EVENT_ID_HEADER, NO_EVENT_ID
+
+_FINAL_EVENT = re.compile(
+    rb'data: (\[DONE]|\{"error")|event: (error|message_stop|response\.(completed|incomplete|failed))\n'
+)
 
 
 class EventJoiner:
     """Events are returned without their final blank line. Without `is_held`, each is returned as it arrives."""
 
-    __slots__ = ("_event_ids", "_pending_events", "_remainder", "hold_key", "interruption_count")
+    __slots__ = ("_event_ids", "_last_event", "_pending_events", "_remainder", "hold_key", "interruption_count")
 
     def __init__(self, is_held: bool = True) -> None:
         self.hold_key = secrets.token_hex(16) if is_held else ""
         self.interruption_count = 0
         self._event_ids: dict[bytes, bytes] = {}  # The latest line of each name.
+        self._last_event = b""  # Other than an ID or a comment.
         self._pending_events: list[bytes] = []
         self._remainder = b""  # The bytes after the last complete event.
 
     @property
     def has_events(self) -> bool:
         return bool(self._event_ids)
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether a stream's final event has arrived. A reverse proxy may report a gateway's crash as a normal end."""
+        return bool(_FINAL_EVENT.match(self._last_event))
 
     def get_headers(self) -> dict[str, str]:
         """Return those of the next request."""
@@ -36,6 +47,10 @@ class EventJoiner:
     def add_bytes(self, received: bytes) -> list[bytes]:
         events = (self._remainder + received).split(b"\n\n")
         self._remainder = events.pop()
+        for event in reversed(events):
+            if not event.startswith((b"id: ", b":")):
+                self._last_event = event
+                break
         if not self.hold_key:
             return events
         complete_events, pending_events = [], self._pending_events
@@ -57,4 +72,5 @@ class EventJoiner:
 
     def interrupt_response(self) -> None:
         self.interruption_count += 1
+        self._last_event = b"" if self._pending_events else self._last_event
         self._pending_events, self._remainder = [], b""

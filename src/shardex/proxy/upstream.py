@@ -22,6 +22,7 @@ from shardex.transport.sockets import CONNECT_TIMEOUT_S
 logger = logging.getLogger(__name__)
 
 GENERATION_PATHS = ("/v1/completions", "/v1/chat/completions", "/v1/responses", "/v1/messages")
+QUERY_PATHS = ("/v1/messages/count_tokens",)  # A POST to these changes nothing.
 EVENT_STREAM_TYPE = "text/event-stream"
 STREAM_SILENCE_TIMEOUT_S = 25.0  # A gateway sends a comment every 10 s.
 RELEASE_TIMEOUT_S = 2.0
@@ -110,11 +111,15 @@ class ResumingClient(ApiClient):
 
         A caller that sends HOLD_HEADER resumes by itself. Closing the generator ends the generation.
         """
-        is_generation = method == "POST" and URL(path, encoded=True).path.rstrip("/") in GENERATION_PATHS
+        route = URL(path, encoded=True).path.rstrip("/")
+        is_generation, is_query = (
+            method == "POST" and route in GENERATION_PATHS,
+            method == "GET" or route in QUERY_PATHS,
+        )
         is_held = is_generation and HOLD_HEADER not in headers
-        joiner = EventJoiner(is_held or method == "GET")
+        joiner = EventJoiner(is_held or is_query)
         exchange = _Exchange(self, method, path, headers, body, joiner)
-        task = asyncio.create_task(exchange.run(self._pool, is_repeatable=is_generation or method == "GET"))
+        task = asyncio.create_task(exchange.run(self._pool, is_repeatable=is_generation or is_query))
         try:
             while (part := await exchange.parts.get()) is not None:
                 exchange.parts.task_done()
@@ -215,6 +220,8 @@ class _Exchange:
                 with client.translate_errors(gateway.url):
                     async with asyncio.timeout(STREAM_SILENCE_TIMEOUT_S):
                         received = await response.content.readany()
+                if not (received or joiner.is_complete):
+                    raise DisconnectedError(f"the stream from {gateway.url} has ended before its final event")
                 gateway.silent_tick_count = 0
                 if events := joiner.add_bytes(received) if received else joiner.end_response():
                     self.parts.put_nowait(b"\n\n".join([*events, b""]))
