@@ -80,7 +80,7 @@ def run_node(
 
 
 def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
-    """The first SIGINT or SIGTERM cancels `coroutine`, which may drain; a second SIGINT interrupts the drain."""
+    """The first SIGINT, SIGTERM or SIGHUP cancels `coroutine`, which may drain; a second SIGINT ends the drain."""
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):  # macOS refuses an unlimited soft limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
@@ -92,7 +92,8 @@ def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
             if not task.cancelling() or signal_number == signal.SIGINT:
                 task.cancel()
 
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
+        hangup = [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]  # As under nohup.
+        for signal_number in (signal.SIGINT, signal.SIGTERM, *hangup):
             asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal, signal_number)
         with contextlib.suppress(asyncio.CancelledError):
             await task

@@ -5,8 +5,8 @@ once a coordinator has dialled them; see `node.reachability`.
 """
 
 import asyncio
-import contextlib
 import logging
+import socket
 from typing import TYPE_CHECKING, NoReturn
 
 from shardex.errors import UnavailableError
@@ -21,7 +21,6 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 15.0  # A router that restarts forgets its mappings.
-REMOVAL_TIMEOUT_S = 3.0
 
 
 class PortMapper:
@@ -29,6 +28,7 @@ class PortMapper:
         self.error = ""  # Why the latest attempt mapped no port.
         self._node = node
         self._ports: Ports | None = None
+        self._is_listening = False
         self._router: Router | None = None
 
     @property
@@ -60,8 +60,13 @@ class PortMapper:
                 router = await find_router(route.local_host, route.host)
                 await self._remove_mappings()
                 self._router = router
-            self._ports = self._ports or await self._node.listen_unadvertised("0.0.0.0")
-            if await self._router.renew_mappings(self._ports):
+            if not (self._ports and self._is_listening):
+                self._ports = _find_free_ports()
+            is_new = await self._router.renew_mappings(self._ports)
+            if not self._is_listening:
+                await self._node.listen_unadvertised("0.0.0.0", self._ports)
+                self._is_listening = True
+            if is_new or self.error:
                 logger.info("the router forwards ports %d and %d to this member, until it stops", *self._ports)
                 self._node.reachability.set_ports(self._ports)
             self.error = ""
@@ -72,6 +77,11 @@ class PortMapper:
 
     async def _remove_mappings(self) -> None:
         if self._router and self._ports:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(REMOVAL_TIMEOUT_S):
-                    await self._router.remove_mappings(self._ports)
+            await self._router.remove_mappings(self._ports)
+
+
+def _find_free_ports() -> Ports:
+    with socket.socket() as first, socket.socket() as second:
+        for probe in (first, second):
+            probe.bind(("0.0.0.0", 0))
+        return Ports(first.getsockname()[1], second.getsockname()[1])

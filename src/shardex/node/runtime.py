@@ -65,6 +65,7 @@ class Node:
         self.node_id = self.identity.node_id
         self.address: NodeAddress | None = None  # None if the node is outbound-only.
         self.endpoint = Endpoint(directory.load_credentials())
+        self.endpoint.incomplete_messages.directory = directory.path
         self.trust = TrustState()
         self.endpoint.on_connect(self._restrict_revoked_peer)
         self._is_authority_rotated = asyncio.Event()
@@ -111,9 +112,10 @@ class Node:
         directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
         return identity.node_id, Credentials(self.directory.authority_path.read_text(), directory.certificate_path)
 
-    async def listen_unadvertised(self, host: str) -> Ports:
-        """Make an outbound-only node listen on free ports. Peers learn of them only through `reachability`."""
-        return Ports(await self.endpoint.listen(host, 0), await self.swarm.listen(host, None))
+    async def listen_unadvertised(self, host: str, ports: Ports) -> None:
+        """Make an outbound-only node listen. Peers learn of `ports` only through `reachability`."""
+        await self.endpoint.listen(host, ports.listen_port)
+        await self.swarm.listen(host, None, ports.swarm_port)
 
     async def wait_for_failure(self) -> None:
         """Raise the exception of the first background task that fails."""
