@@ -223,6 +223,13 @@ def test_protected_shards_stay_usable_above_a_lowered_quota(tmp_path, cache):
         assert restarted.read_file(sample.manifest, sample.file) == sample.content
 
 
+def test_idle_shards_are_evicted_down_to_a_lowered_quota(tmp_path, cache):
+    restarted = ShardCache(tmp_path, quota_bytes=SHARD_SIZE_BYTES)
+    assert restarted.used_bytes > SHARD_SIZE_BYTES
+    restarted.evict_for_free_space()
+    assert restarted.used_bytes <= SHARD_SIZE_BYTES
+
+
 def test_idle_shards_are_evicted_before_the_disk_is_full(tmp_path, monkeypatch):
     def measure_disk(_):
         """Other programs leave room for 5.5 shards, of which one must stay free."""

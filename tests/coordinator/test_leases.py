@@ -15,7 +15,7 @@ from shardex.store.interface import ROLLBACK_KEY
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.trust.identity import Identity
 from shardex.trust.revocation import Revocation, RevocationKind, sign_revocation
-from shardex.trust.state import TrustState
+from shardex.trust.state import LEASE_DURATION_S, TrustState
 from tests.support import wait_until
 
 REVOCATION = Revocation(RevocationKind.SIGNER, "a" * 64)
@@ -104,6 +104,20 @@ async def test_member_keeps_two_connections_and_finds_a_third_coordinator(short_
             await plane.stop_node(f"coordinator-{index}")
     await plane.revoke(REVOCATION)
     await wait_until(lambda: REVOCATION in node.trust.revocations and node.trust.has_lease)
+
+
+async def test_member_that_lives_on_signed_leases_replaces_a_connected_coordinator(create_plane):
+    plane = await create_plane(3)
+    node = await plane.start_node("member")
+    await wait_until(
+        lambda: len(node.directory.load_trust().coordinators) == 3 and len(node.link.pool.connections) == 2
+    )
+    link = node.link
+    link._order_candidates()
+    dialled = set(link._candidates[:2])
+    link._renewed_at_s -= 2 * LEASE_DURATION_S
+    link._order_candidates()
+    assert node.trust.has_lease and set(link._candidates[:2]) != dialled
 
 
 @pytest.mark.parametrize("damage", ["rollback", "corruption"])

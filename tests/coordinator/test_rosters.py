@@ -109,3 +109,16 @@ async def test_chain_counts_while_a_standby_at_its_scheduler_serves_for_an_absen
     await RosterPublisher(registry, dict).publish_changes({})
     await gateway.refresh()
     assert coverage.count_chains(manifest) == {"first": expected_count}
+
+
+async def test_context_length_counts_only_admitted_members(store, create_manifest):  # noqa: F811
+    manifest, registry = create_manifest(Identity.generate()), Registry(store)
+    registry.get_manifest, block = {manifest.manifest_id: manifest}.get, BlockId(manifest.manifest_id, 0)
+    small = {"small": MemberRecord(Capacity(1 << 30, 1 << 30, max_spool_bytes=1000), "a", block, (), (block,))}
+    fetching = {"fetching": MemberRecord(Capacity(1 << 30, 1 << 30), "a", block)}
+    admitted = {"admitted": MemberRecord(Capacity(1 << 30, 1 << 30), "a", block, (), (block,))}
+    summarize_partition = RosterPublisher(registry, dict)._summarize_partition
+    counts = [
+        summarize_partition(small | each, manifest).coverage.max_token_counts for each in ({}, fetching, admitted)
+    ]
+    assert counts[0] == counts[1] < counts[2]

@@ -15,6 +15,7 @@ from shardex.errors import InvalidInputError, OverloadedError, UnavailableError
 from shardex.member import forwarding, runner
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
+from shardex.member.worker import Worker
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
@@ -193,3 +194,12 @@ async def test_former_scheduler_starts_no_job_and_its_running_ones_continue(crea
     assert member.start_job(1, 8) is None
     assert "another scheduler" in repr(member.gateway.send.call_args.args[0])
     assert running_job.is_running
+
+
+async def test_block_above_the_members_own_limit_is_not_loaded(model):
+    content, _ = model
+    worker = mock.Mock(_loading_bytes=0, release_spare_memory=mock.AsyncMock())
+    worker._node.config.get_usable_memory_bytes.return_value = 1000
+    with pytest.raises(UnavailableError, match="max_memory_bytes"):
+        async with Worker.reserve_block_memory(worker, mock.Mock(content=content), 0):
+            pass

@@ -80,8 +80,9 @@ class ShardCache:
                     self._evict_shard(key)
 
     def evict_for_free_space(self) -> None:
-        """Evict idle shards if other files have filled the disk."""
+        """Evict idle shards if other files have filled the disk, or the quota was lowered."""
         with self._lock:
+            self._free_space(0)
             self._evict_idle_shards(self._count_unwritten_bytes(self._pin_counts))
 
     def measure_disk_capacity_bytes(self) -> int:

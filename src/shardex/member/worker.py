@@ -11,6 +11,7 @@ from shardex.chain.messages import ExpireJobs, MemberStatus, OpenSession, Ping, 
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import TicketVerifier
 from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.behavior import Behavior
 from shardex.member.evidence import EvidenceServer
@@ -128,7 +129,15 @@ class Worker:
     @contextlib.asynccontextmanager
     async def reserve_block_memory(self, manifest: VerifiedManifest, block_index: int) -> AsyncIterator[None]:
         """Take a block's memory from new jobs while it is loaded, and wait until the running ones leave room for it."""
-        self._loading_bytes += (size_bytes := _compute_block_bytes(manifest, block_index))
+        size_bytes, limit_bytes = (
+            _compute_block_bytes(manifest, block_index),
+            self._node.config.get_usable_memory_bytes(),
+        )
+        if round(size_bytes / WEIGHT_SHARE_OF_MEMORY) > limit_bytes:  # It was assigned under a former limit.
+            raise UnavailableError(
+                f"the block's weights have {size_bytes} bytes, which max_memory_bytes does not allow"
+            )
+        self._loading_bytes += size_bytes
         try:
             while not self._has_memory():
                 await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)

@@ -161,7 +161,7 @@ class CoordinatorLink:
         working_ids = self.pool.connections.keys() - self._unresponsive_ids
         self._unresponsive_ids.clear()
         failed = [address for address in dialled if node_ids.get(address) not in working_ids]
-        if not failed and not self._trust.has_lease:
+        if not failed and (not self._trust.has_lease or get_monotonic_s() > self._renewed_at_s + LEASE_DURATION_S):
             failed = dialled[:1]  # Both may be cut off from the store, while a third is not.
         added = sorted(addresses - set(self._candidates), key=lambda address: self._compute_rank(repr(address)))
         ordered = [address for address in self._candidates if address not in failed] + added + failed

@@ -143,8 +143,9 @@ class RosterPublisher:
             if is_usable and record.block and record.block.manifest_id == manifest.manifest_id:
                 index = record.block.block_index
                 holder_counts[index] += record.is_admitted and member_id not in registry.suspensions.rows
-                token_count = self._get_max_token_count(record.capacity, record.assigned_blocks)
-                token_counts[index] = max(token_counts[index], token_count)
+                if record.is_admitted:
+                    token_count = self._get_max_token_count(record.capacity, record.assigned_blocks)
+                    token_counts[index] = max(token_counts[index], token_count)
         unheld_blocks = {BlockId(manifest.manifest_id, index) for index, count in enumerate(holder_counts) if not count}
         # A block whose holder was moved away stays loaded for its running streams, but should get no new ones.
         is_assigned = unheld_blocks <= {record.block for record in records.values()}
