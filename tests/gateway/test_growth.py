@@ -8,13 +8,22 @@ from unittest import mock
 import pytest
 
 from shardex.chain.layout import JobSize
+from shardex.errors import UnavailableError
 from shardex.gateway.request import GenerationRequest, OversizedRequestError
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.running.growth import STEP_TOKEN_COUNT, Growth
+from shardex.gateway.scheduler.running.growth import MAX_ABSENCE_WAIT_S, STEP_TOKEN_COUNT, Growth
 from shardex.model.job import Sampling
 from tests.virtual_time import run_in_virtual_time
+
+
+def create_billing(request):
+    async def extend_reservation(token_count):
+        request.reserved_tokens = token_count
+        return True
+
+    return mock.Mock(extend_reservation=extend_reservation)
 
 
 class SimulatedAttempt:
@@ -40,11 +49,24 @@ class Partition:
             for limit in limits:
                 self.loaders[self.manifest_id, index].append(member := MemberState(f"{index}-{limit}"))
                 member.max_job_size = JobSize(model.layout.compute_job_size(index, limit, 1).memory_bytes, 1 << 40)
+        self.absent_members = collections.defaultdict(list)
+        self.replicas = mock.Mock(find_oversized_check=lambda *_: None)
+        self.job = mock.Mock(route=None)
         directory = mock.Mock(loaders=self.loaders, is_oversized=self.is_oversized)
-        self.growth = Growth(mock.Mock(), directory, mock.Mock(find_oversized_check=lambda *_: None))
+        self.growth = Growth(mock.Mock(), directory, self.replicas, mock.Mock(get_reservation=lambda _: self.job))
+        self.growth._context_limits.get_context_length = lambda *_: 8192
 
-    def is_oversized(self, key, size):
-        return not any(size.is_within(member.max_job_size) for member in self.loaders[key])
+    async def reserve_all_steps(self, route_members=None):
+        """Return the number of tokens of a request with a generous `max_tokens`."""
+        request = GenerationRequest("request", "account", self.model.manifest, [1], 8000, Sampling())
+        request.reserved_tokens = self.growth.plan_first_step(self.model, request, False)
+        self.job.route = route_members and mock.Mock(members=route_members)
+        while await self.growth.reserve_step(self.model, request, create_billing(request), False):
+            pass
+        return request.reserved_tokens
+
+    def is_oversized(self, key, size, max_absence_s=None):
+        return not any(size.is_within(member.max_job_size) for member in self.loaders[key] + self.absent_members[key])
 
     async def run_stream(self, step_count, step_duration_s=1.0):
         """Return the number of its attempts."""
@@ -110,12 +132,46 @@ async def test_stream_passes_its_schedulers_limit_only_if_another_has_a_higher_o
             growth.plan_first_step(model, request, is_buffered)
     request.reserved_tokens = growth.plan_first_step(model, request, False)
     assert request.reserved_tokens == STEP_TOKEN_COUNT
-
-    async def extend_reservation(token_count):
-        request.reserved_tokens = token_count
-        return True
-
-    billing = mock.Mock(extend_reservation=extend_reservation)
     for _ in range(2):
-        await growth.reserve_step(model, request, billing, is_buffered)
+        await growth.reserve_step(model, request, create_billing(request), is_buffered)
     assert request.reserved_tokens == expected_count
+
+
+@pytest.mark.parametrize(("absence_s", "expected_count"), [(10, 8000), (1000, 700)])
+@run_in_virtual_time
+async def test_stream_waits_a_bounded_time_for_the_only_replica_that_can_check_it(model, absence_s, expected_count):
+    partition, loop = Partition(model, [[8192]] * 4), asyncio.get_running_loop()
+    returns_at_s = loop.time() + absence_s
+
+    def find_oversized_check(_, position_count):
+        if position_count > 700 and loop.time() < returns_at_s:
+            raise UnavailableError("the larger replica does not answer")
+
+    partition.replicas.find_oversized_check = find_oversized_check
+    assert await asyncio.wait_for(partition.reserve_all_steps(), MAX_ABSENCE_WAIT_S + 1) == expected_count
+
+
+@run_in_virtual_time
+async def test_steps_fit_the_present_members_while_a_larger_one_is_absent(model):
+    partition = Partition(model, [[300, 8192]] * 4)
+    key = partition.manifest_id, 2
+    partition.absent_members[key].append(partition.loaders[key].pop())
+    token_count = await asyncio.wait_for(partition.reserve_all_steps(), MAX_ABSENCE_WAIT_S + 1)
+    assert model.layout.compute_job_size(2, token_count, 1).is_within(partition.loaders[key][0].max_job_size)
+    assert token_count >= 300
+
+
+@run_in_virtual_time
+async def test_stream_is_not_truncated_while_its_moved_members_can_hold_it(model):
+    partition = Partition(model, [[640, 8192]] * 4)
+    assert await partition.reserve_all_steps([members.pop() for members in partition.loaders.values()]) == 8000
+
+
+@run_in_virtual_time
+async def test_paused_stream_keeps_its_cache_after_its_members_have_moved(model):
+    partition = Partition(model, [[1600]] * 4)
+    streams = asyncio.gather(partition.run_stream(3), partition.run_stream(1, 100))
+    await asyncio.sleep(0.5)
+    for members in partition.loaders.values():
+        members.clear()
+    assert await streams == [1, 1]

@@ -102,12 +102,12 @@ class Directory:
             for key in ((manifest_id, index) for index in range(block_count))
         )
 
-    def is_oversized(self, key: BlockKey, job_size: JobSize) -> bool:
-        """Return whether the block has members, and none could hold the job even when idle. Restarting ones count."""
+    def is_oversized(self, key: BlockKey, job_size: JobSize, max_absence_s: float = MAX_RESTART_S) -> bool:
+        """Return whether the block has members, and none that was here within `max_absence_s` could hold the job."""
         loaders = self.loaders[key]
         if not loaders or any(job_size.is_within(member.max_job_size) for member in loaders):
             return False
-        block, oldest_s = BlockId(*key), get_monotonic_s() - MAX_RESTART_S
+        block, oldest_s = BlockId(*key), get_monotonic_s() - max_absence_s
         return not any(
             member.partition_id and block in record.admitted_blocks
             for member in self.members.values()

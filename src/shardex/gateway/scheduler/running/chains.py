@@ -91,7 +91,7 @@ class Chains:
         self.speculation = Speculation(node)
         self.prefixes = RetainedPrefixes(node, directory)
         self.resumption = Resumption(node, router)
-        self.growth = Growth(node, directory, auditor.judges.status)
+        self.growth = Growth(node, directory, auditor.judges.status, admission)
         self.selections = SelectionBatches(auditor.judges.select_tokens)
         self.watchdog = Watchdog(directory, router, admission.planner, self._jobs)
         self._outbox = FrameOutbox()
@@ -262,7 +262,10 @@ class Chains:
         def has_left(job: Reservation) -> bool:
             manifest = self._node.registry.get_manifest(job.manifest_id)
             is_servable = self._router.is_servable(job.manifest_id, job.costs.block_count)
-            return manifest is not None and not is_servable and self._directory.has_other_scheduler(manifest)
+            if manifest is None or is_servable or not self._directory.has_other_scheduler(manifest):
+                return False
+            # The next scheduler does not know this one's reservations, so a stream could not wait for memory there.
+            return job.route is not None and all(map(MemberState.has_room, job.route.members, job.sizes))
 
         if move := select_move(self.admission.planner, has_left, get_monotonic_s()):
             attempt = next(attempt for attempt, job in self._jobs.items() if job is move.job)

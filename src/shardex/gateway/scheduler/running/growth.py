@@ -4,6 +4,7 @@ An attempt pauses when it has used its reservation. What follows is the first of
 
 | Condition | The request |
 |---|---|
+| Only an absent member or replica can hold a further position | Waits for it, up to MAX_ABSENCE_WAIT_S |
 | No member or replica can hold a further position, or the account cannot pay for the step | Ends, with `length` |
 | A member of the route is too small, even when idle | Moves to a larger one, or to another scheduler |
 | Every member has room | Continues |
@@ -18,13 +19,14 @@ the longest always advances. See journal/reservation-steps.md.
 import asyncio
 import bisect
 import contextlib
-import functools
+import itertools
 from collections.abc import Sequence
 
 from shardex.chain.layout import JobSize
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.request import GenerationRequest, OversizedRequestError
+from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.route_load import Reservation
 from shardex.gateway.scheduler.auditing.replica_status import ReplicaStatus
 from shardex.gateway.scheduler.committed import Model
@@ -37,14 +39,16 @@ from shardex.node.runtime import Node
 
 STEP_TOKEN_COUNT = 512  # A step costs one round trip to the members. One chat answer in 20 is longer.
 POLL_INTERVAL_S = 0.1
+MAX_ABSENCE_WAIT_S = 45.0  # For a restart. The waiting request keeps its memory, which others may need.
 
 
 class Growth:
-    def __init__(self, node: Node, directory: Directory, replicas: ReplicaStatus) -> None:
+    def __init__(self, node: Node, directory: Directory, replicas: ReplicaStatus, admission: AdmissionControl) -> None:
         self.pause_count = self.preemption_count = 0
         self._node_id = node.node_id
         self._directory = directory
         self._replicas = replicas
+        self._admission = admission
         self._context_limits = ContextLimits(node.registry, replicas)
         self._paused_attempts: list[Attempt] = []  # Those that wait for a member's memory or spool space.
 
@@ -73,12 +77,13 @@ class Growth:
         generated_count = len(request.continuation.token_ids) if request.continuation else 0
         token_count = self._plan_local_step(model, request, generated_count)
         if token_count == generated_count:
-            self.require_capacity(model, prompt_count, token_count + 1)
+            token_count += 1  # If only an absent member can hold that, the request waits for a route.
+            self.require_capacity(model, prompt_count, token_count)
         # A buffered output cannot move, so it starts at a scheduler that can hold all of it, if there is one.
         if (
             is_buffered
             and token_count < request.max_tokens
-            and self._is_oversized(model, request, request.max_tokens)
+            and not self._can_hold_now(model, request, request.max_tokens)
             and self._fits_only_elsewhere(model, request, request.max_tokens)
         ):
             self.require_capacity(model, prompt_count, request.max_tokens)
@@ -86,15 +91,18 @@ class Growth:
 
     async def reserve_step(self, model: Model, request: GenerationRequest, billing: Billing, is_buffered: bool) -> bool:
         """Raise `request.reserved_tokens`, all of which are generated. Return False if the output must end."""
-        generated_count = request.reserved_tokens
+        generated_count, deadline_s = request.reserved_tokens, get_monotonic_s() + MAX_ABSENCE_WAIT_S
+        job = self._admission.get_reservation(request)
         while True:
-            with contextlib.suppress(UnavailableError):  # The only replica that could check the step does not answer.
-                token_count = self._plan_local_step(model, request, generated_count)
+            token_count = self._plan_local_step(model, request, generated_count, job.route.members if job.route else ())
+            if not token_count == generated_count < request.max_tokens:
+                break
+            if not is_buffered and self._fits_only_elsewhere(model, request, generated_count + 1):
+                token_count += 1  # It finds no route here, so its front end continues it there.
+                break
+            if get_monotonic_s() >= deadline_s or not self._can_hold_after_restart(model, request, generated_count + 1):
                 break
             await asyncio.sleep(POLL_INTERVAL_S)
-        is_at_limit = token_count == generated_count < request.max_tokens
-        if is_at_limit and not is_buffered and self._fits_only_elsewhere(model, request, generated_count + 1):
-            token_count += 1  # It finds no route here, so its front end continues it there.
         return token_count > generated_count and await billing.extend_reservation(token_count)
 
     async def extend_attempt(self, attempt: Attempt, job: Reservation, position_count: int) -> None:
@@ -114,18 +122,41 @@ class Growth:
             await asyncio.sleep(POLL_INTERVAL_S)
         return has_waited
 
-    def _plan_local_step(self, model: Model, request: GenerationRequest, generated_count: int) -> int:
-        is_oversized = functools.partial(self._is_oversized, model, request)
+    def _plan_local_step(
+        self, model: Model, request: GenerationRequest, generated_count: int, route_members: Sequence[MemberState] = ()
+    ) -> int:
+        def is_oversized(token_count: int) -> bool:
+            return not self._can_hold_now(model, request, token_count, route_members)
+
         # Steps end at fixed counts, so a continuation needs only the rest of the credit that its stream had reserved.
         max_count = min(request.max_tokens, (generated_count // STEP_TOKEN_COUNT + 1) * STEP_TOKEN_COUNT)
         if not is_oversized(max_count):
             return max_count
         return generated_count + bisect.bisect_left(range(generated_count + 1, max_count), True, key=is_oversized)
 
-    def _is_oversized(self, model: Model, request: GenerationRequest, token_count: int) -> bool:
-        with contextlib.suppress(OversizedRequestError):
-            self.require_capacity(model, len(request.prompt_token_ids), token_count)
-            return False
+    def _can_hold_now(
+        self, model: Model, request: GenerationRequest, token_count: int, route_members: Sequence[MemberState] = ()
+    ) -> bool:
+        """`route_members` keep running the request even if they take no new job of its model."""
+        prompt_count = len(request.prompt_token_ids)
+        position_count = prompt_count + token_count - 1
+        for index, size in enumerate(model.layout.list_job_sizes(position_count, prompt_count)):
+            loaders = self._directory.loaders[model.manifest.manifest_id, index]
+            members = itertools.chain(loaders, route_members[index : index + 1])
+            if loaders and not any(size.is_within(member.max_job_size) for member in members):
+                return False
+        with contextlib.suppress(UnavailableError):
+            return self._replicas.find_oversized_check(model.manifest, position_count) is None
+        return False
+
+    def _can_hold_after_restart(self, model: Model, request: GenerationRequest, token_count: int) -> bool:
+        prompt_count = len(request.prompt_token_ids)
+        position_count = prompt_count + token_count - 1
+        with contextlib.suppress(UnavailableError):  # The only replica that could check it does not answer.
+            return self._replicas.find_oversized_check(model.manifest, position_count) is None and not any(
+                self._directory.is_oversized((model.manifest.manifest_id, index), size, MAX_ABSENCE_WAIT_S)
+                for index, size in enumerate(model.layout.list_job_sizes(position_count, prompt_count))
+            )
         return True
 
     def _fits_only_elsewhere(self, model: Model, request: GenerationRequest, token_count: int) -> bool:
@@ -142,8 +173,12 @@ class Growth:
         try:
             while not attempt.ended.done() and (indices := _list_full_indices(attempt, job, sizes)):
                 is_outgrown = not all(sizes[index].is_within(attempt.members[index].max_job_size) for index in indices)
-                has_alternative = not any(
-                    self._is_block_full(job.manifest_id, index, sizes[index]) for index in indices
+                has_alternative = all(
+                    any(
+                        each.has_room(sizes[index])
+                        for each in self._list_candidates(job.manifest_id, index, sizes[index])
+                    )
+                    for index in indices
                 )
                 if is_outgrown or (has_alternative and get_monotonic_s() >= move_at_s):
                     attempt.end(OverloadedError(f"the member with block_index={indices[0]} cannot extend the job"))
@@ -164,9 +199,12 @@ class Growth:
             shortest.end(OverloadedError(f"every job of member_id={member.member_id} waits for memory"))
 
     def _is_block_full(self, manifest_id: str, block_index: int, size: JobSize) -> bool:
-        loaders = self._directory.loaders[manifest_id, block_index]
-        members = [each for each in loaders if size.is_within(each.max_job_size) and not each.is_unresponsive]
+        members = self._list_candidates(manifest_id, block_index, size)
         return bool(members) and not any(member.has_room(size) for member in members)
+
+    def _list_candidates(self, manifest_id: str, block_index: int, size: JobSize) -> list[MemberState]:
+        loaders = self._directory.loaders[manifest_id, block_index]
+        return [each for each in loaders if size.is_within(each.max_job_size) and not each.is_unresponsive]
 
 
 def _list_full_indices(attempt: Attempt, job: Reservation, sizes: Sequence[JobSize]) -> list[int]:
