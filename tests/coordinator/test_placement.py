@@ -654,17 +654,30 @@ def test_no_standby_without_three_holders_or_with_five_or_with_one_model(block_c
     assert not list_standbys(Simulation(block_counts, member_count).run_for(20))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="colluders-gather-by-capacity: an offer can fit only the smallest block"
-)
-def test_few_colluders_cannot_become_a_third_of_the_screeners_of_a_block():
+@pytest.mark.parametrize("later_memory_bytes", [9, 1000])
+def test_few_colluders_cannot_become_a_third_of_the_screeners_of_a_block(later_memory_bytes):
     simulation = Simulation([4] * 6, 0, uses_screens=True)
     simulation.block_costs["model-0"] = (COST, COST._replace(memory_bytes=9), COST, COST)
     simulation.add_members(152)
     colluder_ids = simulation.add_members(8, memory_bytes=9)
     records = simulation.run_for(60).records
+    for each in colluder_ids:
+        records[each] = replace(records[each], capacity=Capacity(later_memory_bytes, 1 << 40))
+    simulation.replace_leader()
+    simulation.run_for(60)
     loader_ids = {each for each, record in records.items() if BlockId("model-0", 1) in record.assigned_blocks}
-    assert 3 * len(loader_ids.intersection(colluder_ids)) <= len(loader_ids)
+    screener_ids = {each for each in loader_ids if records[each].may_screen}
+    assert loader_ids.issuperset(colluder_ids) and len(screener_ids) >= LOADED_COUNT_PER_BLOCK
+    assert 3 * len(screener_ids.intersection(colluder_ids)) <= len(screener_ids)
+
+
+def test_small_members_screen_again_once_most_blocks_fit_them():
+    simulation = Simulation([4, 4, 4], 0, uses_screens=True)
+    simulation.block_costs["model-0"] = (COST._replace(memory_bytes=9),) * 4
+    simulation.add_members(8, memory_bytes=9)
+    assert not any(record.may_screen for record in simulation.run_for(10).records.values())
+    del simulation.block_costs["model-1"]
+    assert all(record.may_screen for record in simulation.run_for(10).records.values())
 
 
 @pytest.mark.parametrize(

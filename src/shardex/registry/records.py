@@ -36,6 +36,12 @@ class MemberRecord(Struct, frozen=True, gc=False):
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
     is_online: bool = True  # Connected to a coordinator, and able to run jobs; lags by several seconds.
+    # An offer, current or former, that fits under half of all blocks. With it, the member has selected its own block.
+    selective_capacity: Capacity | None = None
+
+    @property
+    def may_screen(self) -> bool:
+        return self.selective_capacity is None
 
     @property
     def is_admitted(self) -> bool:
@@ -79,12 +85,20 @@ class OutageCause(enum.StrEnum):
     SILENT = enum.auto()
     UNREADY = enum.auto()
     UNREACHABLE = enum.auto()  # For most of its members.
+    NO_REPLICA = enum.auto()  # None answers it, although one answers another gateway.
 
 
 class OutageRecord(Struct, frozen=True):
     """Placement gives a gateway no partition while it has this row."""
 
     cause: OutageCause
+
+
+class FailureRecord(Struct, frozen=True):
+    """The manifests that a scheduler has partitions of, but does not serve."""
+
+    unservable_ids: frozenset[str] = frozenset()
+    relinquished_ids: frozenset[str] = frozenset()  # Their members seem to work, so another scheduler should try.
 
 
 class ModelRecord(Struct, frozen=True):

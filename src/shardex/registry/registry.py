@@ -19,6 +19,7 @@ from shardex.registry.records import (
     DeclinedBlocksRecord,
     DemandRecord,
     DisputeRecord,
+    FailureRecord,
     InvitationRecord,
     LiftRecord,
     MemberRecord,
@@ -63,7 +64,7 @@ def create_dispute_table(store: Store) -> Table[DisputeRecord]:
 
 def create_roster_table(store: Store, gateway_id: str) -> Table[MemberRecord]:
     """It has copies of the rows of the gateway's members; see `coordinator.placement.rosters`."""
-    return Table(store, ROSTER_PREFIX + gateway_id, MemberRecord, 2, zlib_dictionary=_MEMBER_DICTIONARY)
+    return Table(store, ROSTER_PREFIX + gateway_id, MemberRecord, 3, [2], zlib_dictionary=_MEMBER_DICTIONARY)
 
 
 class Registry:
@@ -79,10 +80,11 @@ class Registry:
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
         self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
         # By node ID. Version 1 had cells; placement gives its members partitions, and they keep their blocks.
-        self.members = Table(store, "members", MemberRecord, 2, [1], zlib_dictionary=_MEMBER_DICTIONARY)
+        self.members = Table(store, "members", MemberRecord, 3, [1, 2], zlib_dictionary=_MEMBER_DICTIONARY)
         self.services = Table(store, "services", ServiceRecord, version=2, earlier_versions=[1])
         self.partitions = Table(store, "partitions", PartitionRecord)  # By a random partition ID.
         self.outages = Table(store, "outages", OutageRecord)  # By gateway ID.
+        self.failures = Table(store, "failures", FailureRecord)  # By gateway ID.
         self.coverage = Table(store, "coverage", CoverageRecord)  # By partition ID.
         self.roster = create_roster_table(store, gateway_id) if gateway_id else self.members
         self.ownership = Ownership(self.roster, self.partitions, self.services)
@@ -107,7 +109,7 @@ class Registry:
         self.batched_starting_credits = RowBatcher(self.starting_credits)
         self.model_commands = CommandOrder(store, "model_commands")  # By name.
         self.api_key_commands = CommandOrder(store, "api_key_commands")  # By member ID.
-        member_tables: list[Table[Any]] = [self.partitions, self.roster, self.coverage]
+        member_tables: list[Table[Any]] = [self.partitions, self.roster, self.coverage, self.failures]
         self.mirrored_tables: list[Table[Any]] = [
             self.models,
             self.manifests,
@@ -169,11 +171,18 @@ class Registry:
                 await table.write({}, [node_id], {table.get_store_key(node_id): revision})
 
     async def keep_service_registered(self, service: ServiceRecord) -> NoReturn:
-        """Register `service` now, and after each rollback of the store, which may have lost its row."""
+        """Register `service` now, and after each rollback of the store, which may have lost its row.
+
+        The rollback may precede the return of its revocation, so a revoked service deletes its row again.
+        """
+        revocation = Revocation(RevocationKind.SERVICE, node_id := service.address.node_id)
         while True:
             rollback_revision = self.services.rollback_revision
-            await retry_until_available(lambda: self.register_service(service))
+            if not self.has_revocation(revocation):
+                await retry_until_available(lambda: self.register_service(service))
             while self.services.rollback_revision == rollback_revision:
+                if node_id in self.services.rows and self.has_revocation(revocation):
+                    await retry_until_available(lambda: self.services.delete(node_id))
                 await asyncio.sleep(ROLLBACK_POLL_INTERVAL_S)
 
     def get_manifest(self, manifest_id: str) -> VerifiedManifest | None:

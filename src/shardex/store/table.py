@@ -58,7 +58,7 @@ class Table(Generic[RowT]):
     `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` and
     `mirror_tables` change them; the table's own writes do not. Callers must not modify a mirrored row.
     Rows of `earlier_versions` must decode as `row_type`, which ignores removed fields and has defaults for new ones.
-    With a `zlib_dictionary`, which is part of the format, rows of `version` are compressed.
+    With a `zlib_dictionary`, which is part of the format, rows of version 2 and later are compressed.
     A change becomes visible only after every earlier change to `dependencies` has.
     """
 
@@ -336,7 +336,7 @@ class Table(Generic[RowT]):
             )
         try:
             payload: bytes | memoryview = memoryview(value)[1:]
-            if self._zlib_dictionary is not None and value[:1] == self._version_byte:
+            if self._zlib_dictionary is not None and value[0] > 1:
                 payload = zlib.decompressobj(-zlib.MAX_WBITS, self._zlib_dictionary).decompress(payload)
             return self._decoder.decode(payload)
         except (msgspec.DecodeError, zlib.error) as error:

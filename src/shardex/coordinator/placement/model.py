@@ -10,7 +10,7 @@ from shardex.cache.layout import get_shard_keys
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
-from shardex.registry.records import BlockId, MemberRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 MIN_HOLDER_COUNT = 2
 # Where members suffice, this comes before demand. Losing a tenth of them takes 1 in 100 blocks that have two holders.
@@ -33,6 +33,9 @@ class BlockCost(NamedTuple):
     memory_bytes: int
     disk_bytes: int
     work: float  # Multiply-adds per token, or their equivalent in time.
+
+    def is_within(self, capacity: Capacity) -> bool:
+        return self.memory_bytes <= capacity.memory_bytes and self.disk_bytes <= capacity.disk_bytes
 
 
 class ModelLoad(NamedTuple):

@@ -22,7 +22,7 @@ from shardex.coordinator.placement.holders import (
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad, Slot
 from shardex.coordinator.placement.partitions import Partitioner, is_spread
 from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
-from shardex.coordinator.placement.screeners import assign_screeners
+from shardex.coordinator.placement.screeners import assign_screeners, mark_selective_members
 from shardex.coordinator.placement.standbys import assign_standbys, mark_replaced_holders
 from shardex.registry.records import BlockId, MemberRecord, PartitionRecord
 
@@ -197,6 +197,7 @@ class Planner:
             if spread_models:
                 mover = ChainMover(slots, models, partitions, state.gateway_ids, self._generator)
                 mover.follow_demand(list(spread_models.values()), count_allowed_moves(holders))
+        mark_selective_members(slots, members)
         partitioner = Partitioner(
             partitions, members, models, state.gateway_ids, state.gateway_count, self._generator, state.sites
         )

@@ -1,7 +1,8 @@
 """Has another member recompute a drawn job.
 
 A partition has too few holders of a block to be unpredictable, so a screener is any member of the co-op that has
-passed the block's probe. Its scheduler relays the screen, and the job's gateway records and checks it.
+passed the block's probe, and whose capacity did not select the block. Its scheduler relays the screen, and the job's
+gateway records and checks it.
 """
 
 import asyncio
@@ -20,7 +21,7 @@ from shardex.audit.policy import MIN_RETRY_DELAY_S, OUTER_EDGE_ROUND_COUNT
 from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, BlockKey
-from shardex.errors import NoRouteError, ProtocolError, ShardexError, UnavailableError
+from shardex.errors import NoRouteError, ProtocolError, ShardexError, TooLargeError, UnavailableError
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.scheduler.auditing.locations import MemberLocations
 from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError, Relay
@@ -86,7 +87,7 @@ class Screeners:
     def _index_member(self, member_id: str, record: MemberRecord | None) -> None:
         for block in self._admitted_blocks.get(member_id, ()):
             self._admitted_ids[block].discard(member_id)
-        self._admitted_blocks[member_id] = record.admitted_blocks if record else ()
+        self._admitted_blocks[member_id] = record.admitted_blocks if record and record.may_screen else ()
         for block in self._admitted_blocks[member_id]:
             self._admitted_ids[block].add(member_id)
 
@@ -120,6 +121,8 @@ async def run_screen(
         try:
             request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
             evidence = await _call_screener(relay, screener, model, request, receipt, temporary_directory)
+        except TooLargeError:  # A second draw would favor colluders that offer more memory.
+            break
         except ShardexError as error:
             pool_size -= isinstance(error, BetweenSchedulersError | NoRouteError)  # It was listed, but is absent.
             if not isinstance(error, BetweenSchedulersError):
