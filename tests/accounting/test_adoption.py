@@ -43,6 +43,22 @@ async def test_checks_of_one_batch_that_exceed_a_transaction_are_adopted_and_car
 
 
 @simulate
+async def test_open_checks_of_an_evicted_gateway_are_adopted_although_it_runs(cooperative):
+    evicted, adopter = await start_gateways(cooperative, 2)
+    await evicted.commit_request([create_drawn_job()])
+    await asyncio.sleep(2 * ADOPTION_TIMEOUT_S)
+    assert not adopter.open_jobs
+    for gateway in (evicted, adopter):
+        gateway.writer.set_evicted_gateways([evicted.gateway_id])
+    await asyncio.sleep(2 * ADOPTION_TIMEOUT_S)
+    assert len(adopter.open_jobs) == 1
+    await evicted.commit_request([create_job("member")])
+    adopter.task.cancel()
+    await asyncio.sleep(3 * ADOPTION_TIMEOUT_S)
+    assert not evicted.writer._appender.open_checks.entries
+
+
+@simulate
 async def test_partly_adopted_batch_has_one_owner_per_check_after_two_restarts(cooperative):
     (dead,) = await start_gateways(cooperative, 1)
     adopter = await cooperative.start_gateway("adopter")

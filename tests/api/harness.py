@@ -26,6 +26,7 @@ from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.demand import DemandMeter
+from shardex.gateway.scheduler.outcomes import OutcomeTracker
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.ledger.receipt import Receipt, SignedReceipt
@@ -71,6 +72,7 @@ class ScriptedEngine:
         self.directory = SimpleNamespace(loaders=collections.defaultdict(lambda: [MemberState(MEMBER_ID)]))
         self.is_starting = False
         self.demand = DemandMeter()
+        self.outcomes = OutcomeTracker()
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0, process_id=b"")
@@ -229,6 +231,7 @@ async def start_gateway(
         node_id=identity.node_id,
         config=NodeConfig(role=Role.GATEWAY, api_port=ports.allocate_port(), **settings),
         registry=registry,
+        store=registry.store,
         trust=TrustState(),
         metrics=NodeMetrics(),
         link=SimpleNamespace(pool=SimpleNamespace(connections={})),

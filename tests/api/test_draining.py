@@ -8,7 +8,7 @@ import pytest
 
 from shardex.cluster.api_client import ApiError
 from shardex.gateway.frontend import draining, server
-from tests.api.harness import API_KEYS, MODEL_NAME, start_gateway
+from tests.api.harness import API_KEYS, MODEL_NAME, register_gateway, start_gateway
 from tests.support import wait_until
 
 BODY = json.dumps({"model": MODEL_NAME, "prompt": [1, 2], "max_tokens": 2}).encode()
@@ -50,8 +50,25 @@ async def test_request_is_answered(
 
 
 async def test_overloaded_gateway_is_alive_but_not_ready(gateway, client):
+    await register_gateway(gateway)
+    await gateway.api.key_age.confirm_keys()
     assert await client.get_json("/readyz") == {"status": "ok"}
     gateway.api.loop_meter.lag_s = 2 * server.MAX_READY_LAG_S
     with pytest.raises(ApiError, match="overloaded"):
         await client.get_json("/readyz")
     assert (await client.get_json("/healthz"))["status"] == "ok"
+
+
+async def test_gateway_that_cannot_confirm_keys_is_not_ready(gateway, client, monkeypatch):
+    await register_gateway(gateway)
+    await gateway.api.key_age.confirm_keys()
+    with monkeypatch.context() as patch:
+        patch.setattr(type(gateway.api.key_age), "is_expired", True)
+        with pytest.raises(ApiError, match="cannot confirm API keys"):
+            await client.get_json("/readyz")
+    assert await client.get_json("/readyz") == {"status": "ok"}
+
+
+async def test_gateway_that_is_not_registered_is_not_ready(client):
+    with pytest.raises(ApiError, match="not registered"):
+        await client.get_json("/readyz")

@@ -11,7 +11,7 @@ from shardex.errors import UnavailableError
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.text.sampling_defaults import SamplingDefaults
-from shardex.registry.records import OutageCause, OutageRecord, ServiceRecord
+from shardex.registry.records import FailureRecord, OutageCause, OutageRecord, ServiceRecord
 from shardex.shared_query import SharedQuery
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -70,6 +70,21 @@ async def test_remote_model_needs_a_replica(gateway, client, registry, packed_mo
     monkeypatch.setattr(SchedulerLink, "is_reachable", lambda *_: True)
     gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
     assert await is_servable(client) != is_replica_down
+
+
+async def test_remote_model_is_servable_unless_all_its_schedulers_report_failures(
+    gateway, client, registry, packed_model, monkeypatch
+):
+    await gateway.api._tokenizers.get_tokenizer(packed_model.manifest)
+    gateway.engine.has_chain = False
+    monkeypatch.setattr(SchedulerLink, "is_reachable", lambda *_: True)
+    for scheduler_id in "ab":
+        await register_partition(registry, packed_model.manifest, scheduler_id)
+    for scheduler_id in "ab":
+        assert await is_servable(client)
+        await registry.failures.put(scheduler_id, FailureRecord(frozenset([packed_model.manifest.manifest_id])))
+        await registry.refresh()
+    assert not await is_servable(client)
 
 
 async def test_model_whose_only_holder_fails_its_jobs_is_unavailable(gateway, client, packed_model):

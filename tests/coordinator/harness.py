@@ -30,7 +30,9 @@ class ControlPlane:
     async def start_node(self, name, role=Role.MEMBER):
         self.operator.provision_node(self.directory / name, role, {})
         if role == Role.GATEWAY:
-            return await self.run_node(name, lambda node: send_heartbeats(node, lambda: True, LoopMeter()))
+            return await self.run_node(
+                name, lambda node: send_heartbeats(node, lambda: True, lambda: True, LoopMeter())
+            )
         return await self.run_node(name)
 
     async def run_node(self, name, run_role=lambda _: asyncio.Event().wait()):

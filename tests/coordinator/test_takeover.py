@@ -8,7 +8,7 @@ import pytest
 from shardex.coordinator.placement.liveness import TICK_INTERVAL_S, LivenessTracker
 from shardex.coordinator.placement.schedulers import AssignmentInput, SchedulerAssigner
 from shardex.node.messages import SchedulerState
-from shardex.registry.records import PartitionRecord
+from shardex.registry.records import FailureRecord, PartitionRecord
 
 
 class Simulation:
@@ -19,13 +19,15 @@ class Simulation:
         self.owners = {key: f"gateway-{index % gateway_count}" for index, key in enumerate(self.loads)}
         self.cut_off_ids, self.has_store, self.move_count = set(), True, 0
         self.busy_ids, self.lagging_ids, self.sites = set(), set(), {}
+        self.replicaless_ids, self.failing_ids = set(), set()
         self.run_for(5)
 
     def run_for(self, duration_s):
         for _ in range(round(duration_s / TICK_INTERVAL_S)):
             for gateway_id, state in self.heartbeats.items():
                 if state:
-                    self.tracker.record_heartbeat(gateway_id, state, 0.2 * (gateway_id in self.lagging_ids))
+                    lag_s = 0.2 * (gateway_id in self.lagging_ids)
+                    self.tracker.record_heartbeat(gateway_id, state, lag_s, gateway_id not in self.replicaless_ids)
             if not self.has_store:
                 self.tracker.restart_timeouts()
             self.states = states = self.tracker.advance_tick(
@@ -42,6 +44,7 @@ class Simulation:
                 states.slow_ids,
                 states.lagging_ids,
                 self.sites,
+                dict.fromkeys(self.failing_ids & {*self.owners.values()}, FailureRecord({"model"}, {"model"})),
             )
             moves = self.assigner.plan_moves(state, self.tracker.now_s)
             if self.has_store:
@@ -66,6 +69,7 @@ class Simulation:
         ("pause", 4.5, 5.5, "silent"),
         ("no store", 4.5, 5.5, "unready"),
         ("no members", 5.5, 6.5, "unreachable"),
+        ("no replica", 5.5, 6.5, "no_replica"),
     ],
 )
 def test_partitions_leave_a_failed_gateway_and_return_to_it(fault, kept_s, moved_s, cause):
@@ -73,6 +77,8 @@ def test_partitions_leave_a_failed_gateway_and_return_to_it(fault, kept_s, moved
     owners = dict(simulation.owners)
     if fault == "kill":
         simulation.kill_gateway("gateway-0")
+    elif fault == "no replica":
+        simulation.replicaless_ids = {"gateway-0"}
     elif fault == "no members":
         simulation.cut_off_ids = {"gateway-0"}
     else:
@@ -83,8 +89,35 @@ def test_partitions_leave_a_failed_gateway_and_return_to_it(fault, kept_s, moved
     assert simulation.run_for(moved_s - kept_s).count_partitions() == [0, 3, 3]
     assert simulation.states.outage_causes == {"gateway-0": cause}
     simulation.heartbeats["gateway-0"], simulation.cut_off_ids = SchedulerState.READY, set()
+    simulation.replicaless_ids = set()
     assert simulation.run_for(40).owners == owners
     assert (simulation.move_count, simulation.states.outage_causes) == (4, {})
+
+
+def test_outage_of_all_replicas_moves_nothing():
+    simulation = Simulation()
+    for gateway_id in simulation.heartbeats:
+        simulation.run_for(2).replicaless_ids.add(gateway_id)
+    simulation.run_for(60)
+    for gateway_id in simulation.heartbeats:
+        simulation.run_for(2).replicaless_ids.remove(gateway_id)
+    assert simulation.run_for(60).move_count == 0
+
+
+def test_gateway_that_fails_a_model_loses_its_partitions_and_is_tried_ever_more_rarely():
+    simulation = Simulation()
+    simulation.failing_ids = {"gateway-0"}
+    assert simulation.run_for(0.25).count_partitions() == [0, 3, 3]
+    assert simulation.run_for(55).move_count == 2
+    assert simulation.run_for(3600).move_count < 25
+    simulation.failing_ids = set()
+    assert simulation.run_for(3700).count_partitions() == [2, 2, 2]
+
+
+def test_failure_that_follows_a_partition_causes_few_moves():
+    simulation = Simulation(loads=[1.0])
+    simulation.failing_ids = set(simulation.heartbeats)
+    assert 2 <= simulation.run_for(3600).move_count < 25
 
 
 def test_repeated_stalls_of_a_busy_gateway_move_nothing():

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -96,3 +97,45 @@ async def test_cooperative_without_a_model_does_not_claim_to_serve_requests(star
     cluster = await start_cluster(standin_count=0, member_count=0)
     output = await asyncio.to_thread(run_shardex, "status", "--cluster", cluster.cluster_path)
     assert "The services are running, but no model is published." in output
+
+
+async def test_model_that_fails_for_an_unknown_cause_is_shown_at_every_gateway_and_moves(break_build, start_cluster):
+    break_build("fail_attempts_while_marked")
+    cluster = await start_cluster(member_count=4, gateway_count=2)
+    description, registry = cluster.description, cluster.registry
+    body = {"model": description.models[0].name, "prompt": [5] * 4, "max_tokens": 1}
+
+    async def get_scheduler_id():
+        await registry.refresh()
+        (partition,) = registry.partitions.rows.values()
+        return partition.scheduler_id
+
+    async with contextlib.AsyncExitStack() as stack:
+        clients = [
+            await stack.enter_async_context(ApiClient([url], description.api_key)) for url in description.api_urls
+        ]
+
+        async def is_answered():
+            with contextlib.suppress(ApiError):
+                return await clients[0].post_json("/v1/completions", body)
+
+        async def do_gateways_show(is_servable):
+            await is_answered()
+            for client in clients:
+                (model,), status = (await client.get_json("/v1/models"))["data"], await client.get_json("/v1/status")
+                causes = {problem["cause"] for problem in status["health"]["problems"]}
+                if (model["is_servable"], "model_unavailable" not in causes) != (is_servable, is_servable):
+                    return False
+            return True
+
+        await wait_until(lambda: do_gateways_show(True))
+        scheduler_id = await get_scheduler_id()
+        (scheduler,) = (node for node in cluster.list_nodes(Role.GATEWAY) if node.id == scheduler_id)
+        Path(scheduler.data_dir, "broken").touch()
+        await wait_until(lambda: do_gateways_show(False))
+        assert await get_scheduler_id() == scheduler_id
+        for client in clients:
+            assert await client.get_json("/readyz") == {"status": "ok"}
+        await wait_until(is_answered, 60)
+        assert await get_scheduler_id() != scheduler_id
+        await wait_until(lambda: do_gateways_show(True))

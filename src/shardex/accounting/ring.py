@@ -5,7 +5,8 @@ The ring holds every log that has duties, in the order of writer ID. Its rules:
 - A writer watches the WATCHED_WRITER_COUNT logs that precede its own.
 - A watched log is suspect once its head has stayed unchanged for ADOPTION_TIMEOUT_S, while the observer's own writes
   succeeded. SILENT_TIMEOUT_S suffices if others have found its writer silent too. A closed log that still has open
-  checks is suspect at once. It stays suspect until its head changes.
+  checks is suspect at once, as is that of an evicted writer, which runs but cannot end them. It stays suspect until its
+  head changes. An evicted writer suspects nobody.
 - A watcher adopts a suspect only after it has acquired that log's lease, and it holds one lease at a time. So a log is
   replayed once, and logs that die together go to different watchers, the least busy first.
 - A lease ends with its adoption, or ADOPTION_LEASE_DURATION_S after a watcher first saw it. It only avoids duplicate
@@ -37,6 +38,7 @@ class WriterRing:
         self.writer_count = 1  # Of the running writers.
         self.is_first = False  # No running writer has a lower ID.
         self.silent_ids: set[str] = set()
+        self.evicted_ids: set[str] = set()
         self._writer_id = writer_id
         self._watched_ids: list[str] = []  # The furthest predecessor first, because it has the fewest watchers left.
         self._fence_revision = -1
@@ -87,7 +89,8 @@ class WriterRing:
             is_leased = lease_revision > head_revision and lease_age_s < ADOPTION_LEASE_DURATION_S
             timeout_s = SILENT_TIMEOUT_S if writer_id in self.silent_ids else ADOPTION_TIMEOUT_S
             is_silent = silence_s >= timeout_s * head.is_active or previous_revisions.get(writer_id) == head_revision
-            if head.has_duties and is_silent:
+            is_evicted = writer_id in self.evicted_ids and head.oldest_check_opened_at_s is not None
+            if head.has_duties and (is_silent or is_evicted) and self._writer_id not in self.evicted_ids:
                 self._suspect_revisions[writer_id] = head_revision
                 suspects += [] if is_leased else [Suspect(writer_id, head, head_revision, lease_revision)]
         return suspects

@@ -327,6 +327,10 @@ class LedgerWriter:
         """Adopt the logs of these gateways sooner."""
         self._ring.silent_ids = set(map(compute_writer_id, gateway_ids))
 
+    def set_evicted_gateways(self, gateway_ids: Iterable[str]) -> None:
+        """These gateways run, but cannot end checks. So their open ones are adopted, and they adopt none."""
+        self._ring.evicted_ids = set(map(compute_writer_id, gateway_ids))
+
     def get_failure_duration_s(self) -> float:
         return self._appender.get_failure_duration_s()
 

@@ -31,6 +31,7 @@ _OUTAGE_DESCRIPTIONS = {
     OutageCause.SILENT: "does not answer",
     OutageCause.UNREADY: "has no trust lease, or cannot write to the store",
     OutageCause.UNREACHABLE: "is unreachable for most of its members",
+    OutageCause.NO_REPLICA: "reaches no replica",
 }
 
 
@@ -243,7 +244,7 @@ def _describe_unavailable_models(models: list[dict[str, Any]]) -> Problem:
     if names := [model["id"] for model in models if not all(model["holder_counts"])]:
         descriptions.append(f"No complete chain of members holds {_format_list(names)}.")
     if names := [model["id"] for model in models if all(model["holder_counts"])]:
-        faults = "do not answer, fail their jobs or await checks, or no replica has the memory to check them"
+        faults = "do not answer, fail every request or await checks, or no replica has the memory to check them"
         descriptions.append(f"The holders of {_format_list(names)}, or their gateway, {faults}.")
     return Problem(Cause.MODEL_UNAVAILABLE, " ".join(descriptions), models=[model["id"] for model in models])
 

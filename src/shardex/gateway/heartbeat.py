@@ -44,12 +44,14 @@ class LoopMeter:
             record_lag(statistics.median(compute_lags_s), elapsed_s)
 
 
-async def send_heartbeats(node: Node, is_ready: Callable[[], bool], meter: LoopMeter) -> NoReturn:
+async def send_heartbeats(
+    node: Node, is_ready: Callable[[], bool], has_replica: Callable[[], bool], meter: LoopMeter
+) -> NoReturn:
     """Run while the API accepts requests. A cancellation gives the partitions away, while open requests finish."""
     try:
         while True:
             state = SchedulerState.READY if is_ready() else SchedulerState.UNREADY
-            _send_heartbeat(node, SchedulerHeartbeat(state, meter.cpu_share, meter.lag_s))
+            _send_heartbeat(node, SchedulerHeartbeat(state, meter.cpu_share, meter.lag_s, has_replica()))
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
     finally:
         _send_heartbeat(node, SchedulerHeartbeat(SchedulerState.STOPPING))

@@ -2,6 +2,7 @@
 
 import asyncio
 import heapq
+import math
 from collections.abc import Iterable, Mapping
 from typing import Generic, NoReturn
 
@@ -33,6 +34,7 @@ class ServiceProber(Generic[ResponseT]):
         self.responses: dict[str, ResponseT] = {}  # To the latest probe, by node ID.
         self.failure_counts: dict[str, int] = {}  # Of consecutive probes; never 0.
         self.unresponsive_ids: set[str] = set()
+        self._answered_at_s = -math.inf  # By any service.
         self._registry = registry
         self._role = role
         self._connections = connections
@@ -44,6 +46,11 @@ class ServiceProber(Generic[ResponseT]):
     @property
     def have_all_responded(self) -> bool:
         return bool(self.responses) and self.responses.keys() == self._probed_at_s.keys()
+
+    @property
+    def has_any_responded(self) -> bool:
+        """Whether a service has answered within the time of one probe and its timeout."""
+        return get_monotonic_s() - self._answered_at_s < PROBE_INTERVAL_S + PROBE_TIMEOUT_S
 
     def record_use(self, node_ids: Iterable[str]) -> None:
         self._used_at_s.update(dict.fromkeys(node_ids, get_monotonic_s()))
@@ -76,7 +83,7 @@ class ServiceProber(Generic[ResponseT]):
 
     async def _probe_service(self, node_id: str) -> None:
         if (response := await self._send_probe(node_id)) is not None:
-            self.responses[node_id] = response
+            self.responses[node_id], self._answered_at_s = response, get_monotonic_s()
             self.failure_counts.pop(node_id, None)
             self.unresponsive_ids.discard(node_id)
             return

@@ -62,11 +62,19 @@ async def _serve_clients(node: Node, engine: Engine, running: asyncio.Task[None]
     reader = create_reader(node.store, node.registry, node.endpoint)
     api = await resources.enter_async_context(serve_api(node, server, reader))
     background = asyncio.create_task(
-        run_together(api.run(), _wait_for_task(running), _fail_when_revoked(node), collect_garbage_periodically())
+        run_together(
+            api.run(),
+            server.report_failures(),
+            _wait_for_task(running),
+            _fail_when_revoked(node),
+            collect_garbage_periodically(),
+        )
     )
     closing: asyncio.Task[None] | None = None
     try:
-        await run_together(send_heartbeats(node, server.is_ready, api.loop_meter), _wait_for_task(background))
+        await run_together(
+            send_heartbeats(node, server.is_ready, server.has_replica, api.loop_meter), _wait_for_task(background)
+        )
     except asyncio.CancelledError:
         logger.info("stopping once the open requests have ended; SIGINT ends them now")
         closing = asyncio.create_task(resources.aclose())

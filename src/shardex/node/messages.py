@@ -110,6 +110,7 @@ class SchedulerHeartbeat(Message):
     state: SchedulerState
     cpu_share: float = 0.0  # Of its event loop, over the last few seconds.
     lag_s: float = 0.0  # Likewise: the median lateness of a timer.
+    has_replica: bool = True  # One has answered it within the last few seconds.
 
 
 class SchedulerAssignment(Struct, array_like=True, frozen=True):

@@ -60,6 +60,20 @@ def keep_serving_revoked_blocks():
     mock.patch("shardex.member.worker.Worker.remove_block", lambda *_: None).start()
 
 
+def fail_attempts_while_marked():
+    """A cause for which the gateway has no rule: it lasts while its data directory has the file `broken`."""
+    from shardex.gateway.scheduler.running.chains import Chains
+
+    start_attempt = Chains.start_attempt
+
+    def start_unless_marked(chains, *arguments):
+        if (chains._node.data_directory / "broken").exists():
+            raise RuntimeError("injected")
+        return start_attempt(chains, *arguments)
+
+    mock.patch.object(Chains, "start_attempt", start_unless_marked).start()
+
+
 def convict_without_mismatch():
     from shardex.replica.judging import Judge
 
@@ -152,6 +166,7 @@ DEFECTS_BY_ROLE = {
         commit_twice,
         alter_streamed_tokens,
         record_streams_every_second,
+        fail_attempts_while_marked,
     ],
 }
 

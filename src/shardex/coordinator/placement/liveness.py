@@ -12,6 +12,7 @@ One gateway may stall, but several at once rarely do. So those of a site that is
 heard, are down after SITE_DOWN_AFTER_S.
 
 A gateway that most of its members cannot reach is also down. It is tried again after a delay, as it then has none.
+So is one that no replica answers, for as long as one answers another gateway that is up.
 
 A gateway that is up is **lagging** once its event loop has been late for LAGGING_AFTER_S. It
 then counts as **slow**, and gets no partition while another can take it, until SLOW_RETRY_DELAY_S after its lag ended.
@@ -35,6 +36,7 @@ SITE_DOWN_AFTER_S = 2.5
 CLOSED_DOWN_AFTER_S = 0.5  # A running gateway redials within 0.1 s.
 UNREACHABLE_DOWN_AFTER_S = 6.0
 UNREACHABLE_RETRY_DELAY_S = 30.0
+NO_REPLICA_DOWN_AFTER_S = 6.0  # Gateways redial a restarted replica up to 2 s apart.
 MAX_LAG_S = 0.05
 LAGGING_AFTER_S = 2.0
 SLOW_RETRY_DELAY_S = 30.0
@@ -65,6 +67,8 @@ class _Gateway:
     heard_at_s: float = 0.0
     closed_at_s: float | None = None
     reached_at_s: float = 0.0
+    has_replica: bool = True
+    lacks_replica_since_s: float = math.inf  # While another gateway has one.
     excluded_until_s: float = 0.0
     cause: OutageCause | None = None  # None unless it is down.
     down_at_s: float = -OUTAGE_MEMORY_S  # The latest time at which it was down.
@@ -80,8 +84,11 @@ class LivenessTracker:
         self._overloaded_at_s = -math.inf
         self._gateways: dict[str, _Gateway] = {}
 
-    def record_heartbeat(self, gateway_id: str, state: SchedulerState, lag_s: float = 0.0) -> None:
+    def record_heartbeat(
+        self, gateway_id: str, state: SchedulerState, lag_s: float = 0.0, has_replica: bool = True
+    ) -> None:
         gateway = self._get_gateway(gateway_id)
+        gateway.has_replica = has_replica
         gateway.late_since_s = min(gateway.late_since_s, self.now_s) if lag_s > MAX_LAG_S else math.inf
         gateway.state, gateway.heard_at_s, gateway.closed_at_s = state, self.now_s, None
         if state == SchedulerState.READY:
@@ -109,7 +116,13 @@ class LivenessTracker:
             for gateway in closed:
                 gateway.closed_at_s = math.inf
         states, lost_ids = GatewayStates([], set(), {}, set(), set()), self._find_lost_sites(sites or {})
+        is_replica_reached = any(
+            each.has_replica and each.state and not each.cause and now_s - each.ready_at_s <= SUSPECT_AFTER_S
+            for each in self._gateways.values()
+        )
         for gateway_id, gateway in self._gateways.items():
+            is_cut_off = is_replica_reached and not gateway.has_replica
+            gateway.lacks_replica_since_s = min(gateway.lacks_replica_since_s, now_s) if is_cut_off else math.inf
             if gateway_id not in unreachable_ids or gateway.cause:
                 gateway.reached_at_s = now_s
             is_ready = gateway.state == SchedulerState.READY and now_s - gateway.ready_at_s <= SUSPECT_AFTER_S
@@ -173,6 +186,8 @@ class LivenessTracker:
         if now_s - gateway.reached_at_s > UNREACHABLE_DOWN_AFTER_S:
             gateway.excluded_until_s = now_s + UNREACHABLE_RETRY_DELAY_S * 2**gateway.doubling_count
             return OutageCause.UNREACHABLE
+        if now_s - gateway.lacks_replica_since_s > NO_REPLICA_DOWN_AFTER_S:
+            return OutageCause.NO_REPLICA
         return None
 
     def _record_outage(self, gateway: _Gateway) -> None:

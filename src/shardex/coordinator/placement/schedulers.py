@@ -3,6 +3,8 @@
 - The partitions of a gateway that is down go at once to the least loaded ones that are up, if possible at another site.
 - So do those of a gateway that lags although it uses little CPU time, since something else takes its core. One that
   lags at full speed gives up only its excess over the others, but without the wait below.
+- A gateway at which every request of a model fails gives its partitions of that model to one that has not failed it.
+  It gets none back for a time that doubles, so a cause that moves with the members causes few moves.
 - Any other move is optional, and leaves the partition's running streams without spare holders. So it is made only
   from a gateway that is busy, or to one that has few members. It waits until its receiver is stable, and no
   partition makes two in quick succession.
@@ -18,7 +20,7 @@ import statistics
 from collections.abc import Collection, Container, Iterable, Mapping
 from typing import NamedTuple
 
-from shardex.registry.records import PartitionRecord
+from shardex.registry.records import FailureRecord, PartitionRecord
 
 # Loads are in tokens per second. This is added per member, so that an idle co-op is spread by its connections.
 MEMBER_LOAD = 50.0
@@ -28,6 +30,8 @@ MIN_MEMBER_SHARE = 0.7  # Of the mean member count. A gateway with fewer gets mo
 MIN_IMBALANCE_DURATION_S = 75.0
 MIN_MOVE_INTERVAL_S = 60.0
 MAX_DISPLACEMENT_S = 600.0
+MIN_EXCLUSION_S = 60.0
+MAX_EXCLUSION_S = 3600.0
 
 
 def estimate_partition_loads(
@@ -64,6 +68,7 @@ class AssignmentInput(NamedTuple):
     slow_ids: Container[str] = ()
     lagging_ids: Container[str] = ()
     sites: Mapping[str, str] = {}  # By gateway ID.
+    failures: Mapping[str, FailureRecord] = {}  # Likewise.
 
 
 class _Plan:
@@ -87,12 +92,12 @@ class _Plan:
         keys, site = self.model_keys[self._state.partitions[key].manifest_id], self._state.sites.get(receiver_id)
         return self.list_sites([key]) != {site} == self.list_sites(each for each in keys if each != key)
 
-    def select_successor(self, key: str) -> str:
+    def select_successor(self, key: str, candidate_ids: Iterable[str]) -> str:
         """The other gateways of a site may be the next to fail, or to be stopped."""
         state = self._state
         site = state.sites.get(state.partitions[key].scheduler_id)
         return min(
-            self.loads, key=lambda each: (each in state.slow_ids, state.sites.get(each) == site, self.loads[each])
+            candidate_ids, key=lambda each: (each in state.slow_ids, state.sites.get(each) == site, self.loads[each])
         )
 
     def add_move(self, key: str, receiver_id: str) -> None:
@@ -108,6 +113,7 @@ class SchedulerAssigner:
         self._moved_at_s: dict[str, float] = {}  # Of optional moves, by partition ID.
         self._due_at_s: dict[str, float] = {}  # By gateway whose load is uneven: when that will have lasted.
         self._origins: dict[str, tuple[str, float]] = {}  # The gateway that lost each displaced partition, and when.
+        self._exclusions: dict[tuple[str, str], tuple[float, float]] = {}  # End and duration, by gateway and manifest.
 
     def plan_moves(self, state: AssignmentInput, now_s: float) -> dict[str, str]:
         """Return the new scheduler by partition ID."""
@@ -128,14 +134,39 @@ class SchedulerAssigner:
 
         lost_keys = [key for key, partition in state.partitions.items() if must_leave(partition.scheduler_id)]
         for key in sorted(lost_keys, key=state.loads.__getitem__, reverse=True):
-            plan.add_move(key, plan.select_successor(key))
+            plan.add_move(key, plan.select_successor(key, self._list_candidates(state, key, now_s) or state.up_ids))
             self._origins.setdefault(key, (state.partitions[key].scheduler_id, now_s))
-        if not lost_keys:
+        self._move_relinquished_partitions(state, plan, now_s)
+        if not plan.moves:
             self._return_partitions(state, plan)
             self._separate_sites(state, plan)
             self._balance_loads(state, plan, now_s)
+            plan.moves = {key: to for key, to in plan.moves.items() if to in self._list_candidates(state, key, now_s)}
             self._moved_at_s |= dict.fromkeys(plan.moves, now_s)
         return plan.moves
+
+    def _list_candidates(self, state: AssignmentInput, key: str, now_s: float) -> list[str]:
+        """Return the gateways that are up, and have not recently failed the model of partition `key`."""
+        manifest_id = state.partitions[key].manifest_id
+        return [each for each in state.up_ids if self._exclusions.get((each, manifest_id), (now_s,))[0] <= now_s]
+
+    def _move_relinquished_partitions(self, state: AssignmentInput, plan: _Plan, now_s: float) -> None:
+        self._exclusions = {key: each for key, each in self._exclusions.items() if now_s < each[0] + MAX_EXCLUSION_S}
+        keys = []
+        for key, partition in state.partitions.items():
+            record, pair = state.failures.get(partition.scheduler_id), (partition.scheduler_id, partition.manifest_id)
+            if record and partition.manifest_id in record.relinquished_ids and key not in plan.moves:
+                keys.append(key)
+                ends_at_s, duration_s = self._exclusions.get(pair, (now_s, MIN_EXCLUSION_S / 2))
+                if ends_at_s <= now_s:
+                    duration_s = min(2 * duration_s, MAX_EXCLUSION_S)
+                    self._exclusions[pair] = now_s + duration_s, duration_s
+        for key in keys:
+            if candidate_ids := self._list_candidates(state, key, now_s):
+                serving_ids = [
+                    each for each in candidate_ids if not state.failures.get(each, FailureRecord()).unservable_ids
+                ]
+                plan.add_move(key, plan.select_successor(key, serving_ids or candidate_ids))
 
     def _return_partitions(self, state: AssignmentInput, plan: _Plan) -> None:
         for key, (origin_id, _) in list(self._origins.items()):

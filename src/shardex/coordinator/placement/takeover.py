@@ -63,7 +63,7 @@ class TakeoverService:
         await run_together(self._count_ticks(), self._apply_states())
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: SchedulerHeartbeat) -> None:
-        self._liveness.record_heartbeat(connection.peer_id, heartbeat.state, heartbeat.lag_s)
+        self._liveness.record_heartbeat(connection.peer_id, heartbeat.state, heartbeat.lag_s, heartbeat.has_replica)
         self._cpu_shares[connection.peer_id] = heartbeat.cpu_share
         if self._connections.get(connection.peer_id) is not connection:
             self._connections[connection.peer_id] = connection
@@ -133,5 +133,7 @@ class TakeoverService:
         up_ids = [each for each in states.up_ids if each not in down_ids]
         busy_ids = {each for each in up_ids if self._cpu_shares[each] >= BUSY_CPU_SHARE}
         gateways = (up_ids, states.stable_ids, busy_ids, down_ids, states.slow_ids, states.lagging_ids)
-        state = AssignmentInput(partitions, sizes, loads, *gateways, map_gateway_sites(registry))
+        state = AssignmentInput(
+            partitions, sizes, loads, *gateways, map_gateway_sites(registry), registry.failures.rows
+        )
         return self._assigner.plan_moves(state, self._liveness.now_s)

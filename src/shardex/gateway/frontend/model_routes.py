@@ -81,13 +81,27 @@ class ModelRoutes:
         return max((manifest, previous), key=self._is_servable)
 
     def _is_servable(self, manifest: VerifiedManifest) -> bool:
+        return bool(self._list_scheduler_ids(manifest))
+
+    def _list_scheduler_ids(self, manifest: VerifiedManifest) -> list[str]:
+        """Return the schedulers with a chain to which this gateway can send a request of the model."""
         if not self._tokenizers.is_loaded(manifest):
-            return False
+            return []
         counts, outages = self._coverage.count_chains(manifest), self._node.registry.outages.rows
         other_ids = [each for each, count in counts.items() if count and each != self._node.node_id]
-        return self._scheduler.is_servable(manifest.manifest_id) or any(
-            each not in outages and self._links.get_link(each).is_reachable() for each in other_ids
-        )
+        own_ids = [self._node.node_id] if self._scheduler.is_servable(manifest.manifest_id) else []
+        return own_ids + [
+            each for each in other_ids if each not in outages and self._links.get_link(each).is_reachable()
+        ]
+
+    def _has_working_scheduler(self, manifest: VerifiedManifest) -> bool:
+        def is_failing(scheduler_id: str) -> bool:
+            if scheduler_id == self._node.node_id:
+                return self._scheduler.is_failing(manifest.manifest_id)
+            record = self._node.registry.failures.rows.get(scheduler_id)
+            return record is not None and manifest.manifest_id in record.unservable_ids
+
+        return not all(map(is_failing, self._list_scheduler_ids(manifest)))
 
     def _is_blocked(self, manifest: VerifiedManifest) -> bool:
         return self._scheduler.is_blocked(manifest, self._tokenizers.has_default_penalty(manifest))
@@ -100,7 +114,7 @@ class ModelRoutes:
             "created": int(self._node.registry.models.rows[content.name].published_at_s),
             "owned_by": content.signer_id,
             "manifest_id": manifest.manifest_id,
-            "is_servable": self._is_servable(manifest) and not self._is_blocked(manifest),
+            "is_servable": self._has_working_scheduler(manifest) and not self._is_blocked(manifest),
             "model_context_length": content.architecture.context_length,
             "kv_dtype": content.contract.get_kv_dtype(),
             "vocabulary_size": content.architecture.vocabulary_size,

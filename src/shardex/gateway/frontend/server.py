@@ -296,6 +296,10 @@ class Api:
             raise UnavailableError("the gateway is stopping")
         if not self._node.trust.has_lease:
             raise UnavailableError("the gateway has no trust lease")
+        if self._node.node_id not in self._node.registry.services.rows:
+            raise UnavailableError("the gateway is not registered; if it was removed, restart it")
+        if self.key_age.is_expired:
+            raise UnavailableError("the store is unavailable, so the gateway cannot confirm API keys")
         if (lag_s := self.loop_meter.lag_s) > MAX_READY_LAG_S or self._links.local_link.is_slow:
             raise UnavailableError(f"the gateway is overloaded: its event loop has lag_s={lag_s:.2f}")
         return create_json_response({"status": "ok"})

@@ -17,7 +17,18 @@ from shardex.accounting.history import History
 from shardex.accounting.service import create_archive_client
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
-from shardex.errors import OutageError, ShardexError, UnavailableError
+from shardex.clock import get_monotonic_s
+from shardex.errors import (
+    InadmissibleOutputError,
+    InsufficientCreditError,
+    InvalidInputError,
+    NoRouteError,
+    OutageError,
+    OverloadedError,
+    RevokedError,
+    ShardexError,
+    UnavailableError,
+)
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
@@ -25,6 +36,7 @@ from shardex.gateway.scheduler.admission.slots import SlotPool
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.demand import SAMPLE_INTERVAL_S, DemandMeter
+from shardex.gateway.scheduler.outcomes import OutcomeTracker
 from shardex.gateway.scheduler.pricing import compute_max_credit
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
@@ -46,6 +58,7 @@ ABORT_RECORD_TIMEOUT_S = 0.5  # A stopping gateway closes its connections 1 s af
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
 MAX_SELECTING_REQUEST_COUNT = 256  # Per gateway. Their tokens may each need a replica.
 _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
+_REQUEST_ERRORS = InvalidInputError, InsufficientCreditError, RevokedError, InadmissibleOutputError
 
 
 class Engine:
@@ -70,6 +83,7 @@ class Engine:
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
         self.demand = DemandMeter()
+        self.outcomes = OutcomeTracker()
         node.registry.outages.add_listener(self._apply_outages)
         node.trust.add_listener(self._abort_untrusted_requests)
 
@@ -110,6 +124,10 @@ class Engine:
         manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
+    def has_available_chain(self, manifest: VerifiedManifest) -> bool:
+        """Return whether every block has a member that answers, and has room in its audit window."""
+        return not self._router.has_unavailable_block(manifest.manifest_id, len(manifest.content.blocks))
+
     def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, token_count: int) -> None:
         self.chains.growth.require_capacity(self._get_model(manifest), prompt_token_count, token_count)
 
@@ -148,12 +166,14 @@ class Engine:
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request, capacity = generation.request, contextlib.AsyncExitStack()
         self.unrecorded_count += 1
+        is_funded = is_admitted = False
         generation.first_token_timer.end_phase(Phase.DISPATCH)
         try:
             reservation = await self.writer.reserve(
                 request.account_id, compute_max_credit(request, self.auditor.charges_screens)
             )
             generation.first_token_timer.end_phase(Phase.CREDIT)
+            is_funded = True
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
                 # Admission follows the wait for credit, which it would otherwise count as the members' delay.
                 if request.is_fully_verified or request.selector:
@@ -162,14 +182,41 @@ class Engine:
                 await self.admission.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
                 generation.first_token_timer.end_phase(Phase.ADMISSION)
+                is_admitted = True
                 self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))
-                return await generation.run(billing, capacity.aclose)
-        except ShardexError as error:
+                record = await generation.run(billing, capacity.aclose)
+                self.outcomes.record_success(request.manifest.manifest_id)
+                return record
+        except Exception as error:
+            if is_funded:
+                self._record_failure(generation, error, is_admitted)
+            if not isinstance(error, ShardexError):
+                raise
             return error
         finally:
             self.unrecorded_count -= 1
             await capacity.aclose()
             self.demand.add_tokens(request.manifest.manifest_id, len(generation.token_ids))
+
+    def _record_failure(self, generation: Generation, error: Exception, is_admitted: bool) -> None:
+        """Count `error` against the model, unless the request itself, a move of members or an overload explains it."""
+        request, manifest = generation.request, generation.request.manifest
+        if generation not in self._waiters:  # Its client has left.
+            if generation.token_ids and not request.continuation:
+                self.outcomes.record_success(manifest.manifest_id)
+            return
+        needs_larger_member = isinstance(error, NoRouteError) and self.has_available_chain(manifest)
+        if isinstance(error, _REQUEST_ERRORS) or request.is_fully_verified or request.selector or needs_larger_member:
+            return
+        if self.is_changing_owner(manifest) or not self.is_servable(manifest.manifest_id):
+            return
+        for attempt in self.chains.attempts.values():
+            if not (attempt.ended.done() or attempt.is_paused):
+                is_same_model = attempt.ticket.manifest_id == manifest.manifest_id
+                is_overload = isinstance(error, OverloadedError) and (is_same_model or not is_admitted)
+                if is_overload or (is_same_model and attempt.committed_count):
+                    return
+        self.outcomes.record_failure(manifest.manifest_id, get_monotonic_s())
 
     def abort_requests(self, error: UnavailableError) -> None:
         self._stop_error = error
@@ -204,9 +251,10 @@ class Engine:
         return self._models[manifest.manifest_id]
 
     def _apply_outages(self, *_: object) -> None:
-        """A lost gateway's members work again only once its log has been adopted."""
+        """The members of a gateway that cannot end its checks work again only once its log has been adopted."""
         outages = self._node.registry.outages.rows
         self.writer.set_silent_gateways(key for key, outage in outages.items() if outage.cause == OutageCause.SILENT)
+        self.writer.set_evicted_gateways(key for key, each in outages.items() if each.cause == OutageCause.NO_REPLICA)
 
     def _adopt_checks(self, checks: list[OpenCheck]) -> None:
         self.auditor.adopt_checks(checks)

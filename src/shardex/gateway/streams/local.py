@@ -64,7 +64,10 @@ class LocalScheduler(Protocol):
         """Return whether this scheduler has a chain."""
 
     def is_blocked(self, manifest: VerifiedManifest, needs_selection: bool) -> bool:
-        """Return whether requests fail although the model has a chain, here or elsewhere."""
+        """Return whether this gateway's state shows that requests fail, although the model has a chain."""
+
+    def is_failing(self, manifest_id: str) -> bool:
+        """Return whether every recent request of the model has failed at this scheduler."""
 
     def may_reuse_prefixes(self, manifest: VerifiedManifest) -> bool: ...
 

@@ -1,17 +1,21 @@
-"""What a front end may ask the scheduler of its own process about its state."""
+"""What a front end may ask the scheduler of its own process about its state, and what other gateways learn of it."""
 
-from typing import Any
+from typing import Any, NoReturn
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.heartbeat import LoopMeter
 from shardex.gateway.prober import ServiceProber
 from shardex.gateway.scheduler.context_limits import ContextLimits
 from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.scheduler.outcomes import MAX_FAILURE_AGE_S
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
+from shardex.registry.records import FailureRecord, OutageCause, OutageRecord
 from shardex.registry.replicas import list_holders
+from shardex.tasks import run_periodically
 
-MAX_FAILURE_AGE_S = 10.0  # Only a request shows that a member has recovered, and clients may wait for `is_servable`.
+REPORT_INTERVAL_S = 0.5
+MOVE_AFTER_S = 15.0  # By then placement knows of a member that fails its jobs, which a move would make it forget.
 
 
 class SchedulerStatus:
@@ -26,6 +30,12 @@ class SchedulerStatus:
 
     def is_ready(self) -> bool:
         return self._engine.is_ready()
+
+    def has_replica(self) -> bool:
+        return self._engine.auditor.replica_prober.has_any_responded
+
+    def is_failing(self, manifest_id: str) -> bool:
+        return self._engine.outcomes.is_failing(manifest_id, get_monotonic_s())
 
     def is_servable(self, manifest_id: str) -> bool:
         return self._engine.is_servable(manifest_id)
@@ -61,8 +71,11 @@ class SchedulerStatus:
         block_indices = range(len(manifest.content.blocks))
         if needs_selection and lacks_replica(block_indices[-1]):
             return True
-        if not engine.is_servable(manifest_id):  # Another scheduler's windows are unknown, but fill without a replica.
-            return bool(unresponsive_ids) and any(map(lacks_replica, block_indices))
+        if not engine.is_servable(manifest_id):  # Another scheduler's windows fill without a replica.
+            is_cut_off = self._node.registry.outages.rows.get(self._node.node_id) == OutageRecord(
+                OutageCause.NO_REPLICA
+            )
+            return bool(unresponsive_ids) and not is_cut_off and any(map(lacks_replica, block_indices))
         failed_since_s = get_monotonic_s() - MAX_FAILURE_AGE_S
         for index in block_indices:
             members = [
@@ -73,3 +86,26 @@ class SchedulerStatus:
             if not any(member.lag.has_room() for member in members) and (not members or lacks_replica(index)):
                 return True
         return False
+
+    async def report_failures(self) -> NoReturn:
+        await run_periodically(self._write_failures, REPORT_INTERVAL_S)
+
+    async def _write_failures(self) -> None:
+        registry, node_id, engine = self._node.registry, self._node.node_id, self._engine
+        if not self.is_ready():  # Its heartbeat says so.
+            return
+        manifest_ids = {each.manifest_id for each in registry.partitions.rows.values() if each.scheduler_id == node_id}
+        engine.outcomes.retain_models(manifest_ids)
+        unservable_ids, relinquished_ids = set(), set()
+        for manifest in filter(None, map(registry.get_manifest, manifest_ids)):
+            key = manifest.manifest_id
+            if self.is_failing(key) or not self.is_servable(key) or self.is_blocked(manifest, needs_selection=False):
+                unservable_ids.add(key)
+            # Without an available chain, the next scheduler would wait for the same members and checks.
+            if engine.outcomes.is_failing(key, get_monotonic_s(), MOVE_AFTER_S) and engine.has_available_chain(
+                manifest
+            ):
+                relinquished_ids.add(key)
+        record = FailureRecord(frozenset(unservable_ids), frozenset(relinquished_ids))
+        if record != registry.failures.rows.get(node_id, FailureRecord()):
+            await registry.failures.put(node_id, record)
