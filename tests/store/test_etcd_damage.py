@@ -5,6 +5,7 @@ import contextlib
 import re
 from unittest import mock
 
+import psutil
 import pytest
 from aetcd import rpc
 
@@ -17,6 +18,7 @@ from shardex.store.server import inspection
 from shardex.store.server.guard import DiskSummary
 from shardex.store.server.wal import verify_log
 from shardex.transport.dispatcher import Dispatcher
+from tests.store.etcd_cluster import START_TIMEOUT_S
 from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
 from tests.support import wait_until
 
@@ -359,3 +361,25 @@ async def test_sole_voter_acknowledges_a_write_alone(cluster):
     async with store.export_entries(cluster.directory) as export:
         assert "later" in dict(export.entries)
     await store.close()
+
+
+async def test_survivor_answers_no_client_before_it_records_the_rollback(cluster):
+    await cluster.wait_for_store_id()
+    cluster.kill_nodes(0, 1, 2)
+    cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
+    guard = psutil.Process(cluster.processes[0].pid)
+
+    def has_started_etcd():
+        with contextlib.suppress(psutil.Error):
+            return any("--force-new-cluster=true" in child.cmdline() for child in guard.children())
+
+    async with asyncio.timeout(START_TIMEOUT_S):
+        while not has_started_etcd():
+            await asyncio.sleep(0.005)
+    guard.suspend()
+    store = cluster.open_store(0)
+    with contextlib.suppress(UnavailableError):
+        assert ROLLBACK_KEY in (await store.read(Selector(ROLLBACK_KEY))).entries
+    await store.close()
+    guard.resume()
+    await cluster.wait_until_serving(0)

@@ -20,7 +20,7 @@ from shardex.node.store_access import open_node_store
 from shardex.store import etcd
 from shardex.store.connect import open_store
 from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials
-from shardex.store.etcd import MAX_CONCURRENT_READ_COUNT, EtcdStore
+from shardex.store.etcd import MAX_CONCURRENT_READ_COUNT, EtcdStore, read_store_id
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.server.guard import Action
 from shardex.store.server.inspection import Inspector
@@ -148,7 +148,7 @@ async def test_interrupted_reset_marks_the_rollback_at_the_next_start(cluster, m
     damage_disk(cluster, 2, "empty")
 
     async def interrupt_once_reset(inspector):
-        await read_keys(cluster, 0)
+        await read_store_id(inspector._channels[0], START_TIMEOUT_S)  # No client can read yet.
         raise InterruptedError
 
     monkeypatch.setattr(Inspector, "replace_store_id", interrupt_once_reset)

@@ -1,5 +1,6 @@
 import contextlib
 import random
+import re
 import sqlite3
 import stat
 import subprocess
@@ -79,6 +80,22 @@ async def test_flipped_bit_is_an_error_or_changes_nothing(tmp_path, sqlite_store
         assert all(result in (None, expected[0]) for result in results), f"offset={offset}"
         error_count += None in results
     assert error_count > 100
+
+
+async def test_damaged_key_is_never_listed(tmp_path, sqlite_store):
+    await sqlite_store.transact({}, {"parts/first": b"", "parts/later": b""})
+    await sqlite_store.close()
+    path, selector = tmp_path / "store.db", Selector("parts/", is_prefix=True, keys_only=True)
+    content, error_count = path.read_bytes(), 0
+    for match in re.finditer(b"later", content):  # In the table, and in each index.
+        path.write_bytes(content[: match.start()] + b"laser" + content[match.end() :])
+        store = open_store(f"sqlite://{path}")
+        try:
+            assert list((await store.read(selector)).entries) == ["parts/first", "parts/later"]
+        except ShardexError:
+            error_count += 1
+        await store.close()
+    assert error_count
 
 
 async def test_damaged_write_ahead_log_is_an_error_instead_of_an_earlier_state(tmp_path, sqlite_store):

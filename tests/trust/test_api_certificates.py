@@ -4,10 +4,12 @@ import contextlib
 import ssl
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from shardex.cluster.description import API_AUTHORITY_FILE_NAME, read_cluster_file
 from shardex.node.directory import NodeDirectory
-from shardex.trust.api_certificates import ApiAuthority
+from shardex.trust.api_certificates import API_CERTIFICATE_VALIDITY, ApiAuthority, encode_private_key
+from shardex.trust.certificates import create_name
 from shardex.trust.identity import Identity
 from tests.support import run_shardex
 
@@ -51,6 +53,21 @@ def test_gateway_may_be_a_subdomain_of_another(tmp_path):
     for host in hosts:
         path.write_text(AUTHORITY.issue_certificate([host]))
         assert is_trusted(AUTHORITY.create_constrained_root_pem(hosts), path, host)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="name-constraint-gaps")
+def test_root_of_nested_hosts_verifies_no_sibling(tmp_path):
+    (path := tmp_path / "certificate.pem").write_text(AUTHORITY.issue_certificate(["mail.example.org"]))
+    root_pem = AUTHORITY.create_constrained_root_pem(["example.org", "a.example.org"])
+    assert not is_trusted(root_pem, path, "mail.example.org")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="name-constraint-gaps")
+def test_root_verifies_no_common_name_without_a_dot(tmp_path):
+    key = ec.generate_private_key(ec.SECP256R1())
+    builder = AUTHORITY._create_builder(create_name("intranet"), key, API_CERTIFICATE_VALIDITY)
+    (path := tmp_path / "certificate.pem").write_text(AUTHORITY._sign_certificate(builder) + encode_private_key(key))
+    assert not is_trusted(AUTHORITY.create_constrained_root_pem(["a.example.org"]), path, "intranet")
 
 
 def test_only_a_client_of_a_new_url_needs_a_new_root(tmp_path):

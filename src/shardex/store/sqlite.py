@@ -244,13 +244,17 @@ def _iterate_entries(connection: sqlite3.Connection, selector: Selector) -> Iter
     counts = [f"(SELECT count(*) FROM entries INDEXED BY {name} WHERE key >= ?1 AND key < ?2)" for name in _INDEX_NAMES]
     if not connection.execute(f"SELECT {' = '.join(counts)}", key_range).fetchone()[0]:
         raise VerificationError(f"its indexes disagree at key={selector.key!r}")
-    value_columns = "x'', NULL" if selector.keys_only else "CAST(value AS BLOB), checksum"
+    # A listing reads no value, so the table's own copies of the key and the revision confirm those of the index.
+    comparison = "(SELECT key = listed.key AND revision = listed.revision FROM entries WHERE rowid = listed.rowid)"
+    value_columns = f"x'', {comparison}" if selector.keys_only else "CAST(value AS BLOB), checksum"
     for key, revision, value, checksum in connection.execute(
-        f"SELECT key, revision, {value_columns} FROM entries INDEXED BY entry_revisions"
+        f"SELECT key, revision, {value_columns} FROM entries AS listed INDEXED BY entry_revisions"
         # A row whose revision is damaged, to NULL or a negative number, must reach the checksum.
         " WHERE key >= ? AND key < ? AND (revision BETWEEN 1 AND ?) IS NOT 1 ORDER BY key LIMIT ?",
         (*key_range, selector.min_revision - 1, selector.limit or -1),
     ):
+        if selector.keys_only and not checksum:
+            raise VerificationError(f"key={key!r} differs between its index and its table")
         if not selector.keys_only and (value is None or checksum != _compute_row_checksum(key, revision, value)):
             raise VerificationError(f"key={key!r} does not match its checksum")
         yield key, Entry(value, revision)

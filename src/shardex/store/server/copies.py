@@ -87,6 +87,10 @@ class CopyQuarantine:
         """Return the flags of the etcd that joins."""
         self._marker_path.parent.mkdir(0o700, exist_ok=True)
         write_atomically(self._marker_path, b"")
+        return self.hide_etcd()
+
+    def hide_etcd(self) -> dict[str, object]:
+        """Return the flags of an etcd that no client accepts until `reveal_etcd`."""
         write_atomically(self._served_certificate_path, self._certificate_pem.encode())
         return {"cert-file": self._served_certificate_path, "key-file": self._served_certificate_path}
 
@@ -94,4 +98,7 @@ class CopyQuarantine:
         if self.is_active:
             self._marker_path.unlink()
             sync_directory(self._marker_path.parent)
-            write_atomically(self._served_certificate_path, self._trusted_certificate_path.read_bytes())
+            self.reveal_etcd()
+
+    def reveal_etcd(self) -> None:
+        write_atomically(self._served_certificate_path, self._trusted_certificate_path.read_bytes())

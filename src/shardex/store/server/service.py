@@ -117,6 +117,10 @@ class StoreNode:
         may_receive_copy = cluster_state != "new"
         while True:
             remove_blocked_snapshots(self._etcd_directory)
+            if (
+                self._reset_marker_path.exists()
+            ):  # A client would take deleted keys as valid until it sees the rollback.
+                start_flags = start_flags | self._quarantine.hide_etcd()
             self._process = process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
             self._barrier = None if may_receive_copy else SnapshotBarrier(self._etcd_directory, process.pid)
             try:
@@ -151,6 +155,7 @@ class StoreNode:
                     await self._inspector.replace_store_id()
                     self._reset_marker_path.unlink()
                     sync_directory(self._data_directory)
+                    self._quarantine.reveal_etcd()
                     logger.warning(
                         "deletions may be lost, so every API key and unused invitation expires; reissue them"
                     )
