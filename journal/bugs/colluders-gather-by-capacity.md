@@ -1,16 +1,11 @@
-# Colluders can gather on the smallest block (open)
+# Colluders could gather on the smallest block
 
-**Found by** a model-run review of placement, and measured with the real planner on simulated members: 480 in 3 cells, 24 of them colluding.
+**Found by** a model-run review of placement. With the real planner and 24 of 480 members colluding, those that offered room for only the smallest block were 8 of its 16 loaders. Giving up a block and taking another, 90 times, gained nothing.
 
-Strategy | Result
----|---
-Give up the block and take another, 90 times | No gain: a member is mostly given the gap that it left. One cell went from 9 colluders to 9, or 10 with departures.
-Offer room for only the smallest block | 8 of its 16, 16 and 20 loaders collude, in the three cells.
+**Cause.** A member gets a block that fits the capacity that it states, and a block's screeners were all members that had loaded it. Screen mode assumes that at most a third of them collude.
 
-**Cause.** A member gets a block that fits the capacity that it states, and a block's screeners are the members that have loaded it. Screen mode assumes that at most a third
-of them collude. Replica mode, the default, assumes nothing. No cheating was run on such a placement.
+**Fix.** A member whose offer fits under half of all blocks keeps its block and its jobs, but screens nothing, and placement adds other screeners. Its row records that offer, because it would keep the block after offering more. The record ends when it gets a block that the offer excluded, or most blocks fit the offer. Members' rows therefore have version 3.
 
-**Considered, not built.** A small offer cannot be told from an honest small machine. Limiting such members per block would leave honest ones without work. Letting only
-members that placement drew at random screen a block needs gateways to tell them from its holders, and those also state their capacity.
+**What remains,** by reading. An offer that fits just half of the blocks doubles the colluders' share of those. They are also a larger share of a block that few honest members have room for, and a second set of identities can fill the gaps that the first leaves. Replica mode, the default, assumes nothing.
 
-**Test.** The expected failure `test_few_colluders_cannot_become_a_third_of_the_screeners_of_a_block` in `tests/coordinator/test_placement.py`.
+**Test.** `test_few_colluders_cannot_become_a_third_of_the_screeners_of_a_block` in `tests/coordinator/test_placement.py`. It counted all loaders while it was an expected failure, and now counts those that may screen.
