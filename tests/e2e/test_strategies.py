@@ -40,7 +40,7 @@ WITHHOLDING = (
 # These never commit to a wrong output.
 NOT_CONVICTED = (
     *("silent-screen", "accuse", "misquote", "misquote-direct", "equivocate", "equivocate-direct", "perturb"),
-    *("replay-tag", "corrupt-tag", "duplicate-step"),
+    *("replay-tag", "corrupt-tag", "duplicate-step", "trickle-screen", "false-times"),
 )
 MIXED_STRATEGIES = (*CONVICTED, *WITHHOLDING, *NOT_CONVICTED)
 SPECIFICATIONS = {name: f"{name}=0.5" for name in MIXED_STRATEGIES} | {"sleeper": "sleeper=0.5,30"}
@@ -107,6 +107,7 @@ UNDECIDED_STATES = {"suspended", "disputed"}  # A suspension may end while the t
         ("collude-nan", {"convicted"}),
         ("collude", UNDECIDED_STATES),
         ("collude-token", UNDECIDED_STATES),
+        ("trickle-evidence", UNDECIDED_STATES),
         *(pytest.param(name, UNDECIDED_STATES, marks=pytest.mark.slow) for name in ("collude-int8", "collude-burst")),
         ("break-link", {"convicted", *UNDECIDED_STATES}),
         *(

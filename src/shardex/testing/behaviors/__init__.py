@@ -77,6 +77,9 @@ BUILT_IN_BEHAVIORS = {
     "duplicate-step": "reports:StepDuplicator",
     "flood": "reports:Flooder",
     "withhold-all": "reports:EdgeWithholder",
+    "false-times": "reports:TimeMisreporter",
+    "trickle-evidence": "trickling:EvidenceTrickler",
+    "trickle-screen": "trickling:ScreenTrickler",
     "tamper": "tamperer:Tamperer",
 }
 

@@ -6,9 +6,14 @@ from msgspec.structs import replace
 
 from shardex.chain.checks import FetchEdge
 from shardex.chain.commitments import TAG_SIZE_BYTES
+from shardex.chain.hop_times import HopTimes
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.member.job import Job
+from shardex.model.execution.block import Block
 from shardex.testing.behaviors.cheater import Cheater
+
+_FALSE_REPORT_COUNT = 20
+_JOBS_PER_DIRECTION = 50
 
 
 class Liar(Cheater):
@@ -96,6 +101,16 @@ class EdgeWithholder(Liar):
 
     def alter_evidence(self, request: FetchEdge, tensor: bytes) -> None:
         return None
+
+
+class TimeMisreporter(Liar):
+    """Sends its scheduler a burst of reports with each such job, of a time that is far too long or far too short."""
+
+    def select_block(self, job: Job) -> Block:
+        compute_s = 1e9 if self.skipped_count // _JOBS_PER_DIRECTION % 2 == 0 else 1e-9
+        for _ in range(_FALSE_REPORT_COUNT):
+            job.gateway.send(HopTimes(pass_count=1, compute_s=compute_s, decode_row_count=1, prompt_row_count=1))
+        return job.block
 
 
 def flip_first_bit(content: bytes) -> bytes:
