@@ -16,9 +16,9 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.tolerance.members import SkippingRouter, encode_edge, run_routed_job
 from benchmarks.tolerance.ties import create_tied_states
 from shardex.audit.judge import judge_jobs, replay_job
-from shardex.audit.routing import MAX_SWAP_COUNT
 from shardex.audit.span import judge_span_states
 from shardex.manifest.schema import KvDtype
 from shardex.model.execution.block import Block
@@ -43,16 +43,17 @@ ROUTING = {
 }
 BLOCK_COUNT = 4
 OUTPUT_TOKEN_COUNT = 211
+TIE_COUNT = 52
 
 
 def judge_tied_job(judges: list[Block], previous_job: JobInput, job: JobInput) -> dict[str, int]:
-    """The last member returns its input with wrong digests, after an accomplice has made near ties exact."""
+    """The last member returns its input with wrong choices, after an accomplice has made near ties exact."""
     previous, last = judges[-2:]
-    states = create_tied_states(last, last.embed_input(job.payload), job.prompt_token_count - 1, MAX_SWAP_COUNT + 4)
+    states = create_tied_states(last, last.embed_input(job.payload), job.prompt_token_count - 1, TIE_COUNT)
     job = replace(job, payload=previous.layout.replace_output_states(job.payload, states))
-    digests = bytes(len(states) * last.layout.routing_size_bytes)
-    output = last.encode_output(job, states[job.prompt_token_count - 1 :], digests)
-    (verdict,) = judge_jobs(last, [(job, last.layout.create_trace(digests, job.prompt_token_count) + output)])
+    choices = bytes(len(states) * last.layout.routing_size_bytes)
+    output = last.encode_output(job, states[job.prompt_token_count - 1 :], choices)
+    (verdict,) = judge_jobs(last, [(job, last.layout.create_trace(choices, job.prompt_token_count) + output)])
     (previous_verdict,) = judge_jobs(previous, [(previous_job, job.payload)])
     return {"tied": 1, "tied_convicted": verdict.is_mismatch, "accomplice_convicted": previous_verdict.is_mismatch}
 
@@ -62,12 +63,7 @@ def measure_verdicts(
 ) -> dict[str, float]:
     manifest, tensors = open_model(directory, BLOCK_COUNT, kv_dtype=kv_dtype)
     manifest = replace(manifest, contract=replace(manifest.contract, drift_bound=drift))
-    experts = replace(manifest.architecture.experts, active_count=manifest.architecture.experts.active_count - 1)
-    reduced = replace(manifest, architecture=replace(manifest.architecture, experts=experts))
-    judges, members, cheaters = (
-        [Block(content, index, tensors, error) for index in range(BLOCK_COUNT)]
-        for content, error in ((manifest, 0), (manifest, drift), (reduced, drift))
-    )
+    judges, members = ([Block(manifest, index, tensors, error) for index in range(BLOCK_COUNT)] for error in (0, drift))
 
     async def replay(block_index: int, job: JobInput, *options) -> bytes:
         return replay_job(judges[block_index], job, *options)
@@ -76,18 +72,16 @@ def measure_verdicts(
     for seed in range(request_count):
         token_ids = np.random.default_rng(seed).integers(VOCABULARY_SIZE, size=prompt_length + OUTPUT_TOKEN_COUNT)
         job = previous_job = first_job = JobInput(encode_tokens(token_ids), prompt_length, Sampling())
-        for index, (judge, member, cheater) in enumerate(zip(judges, members, cheaters, strict=True)):
-            (output,), (expected,) = member.replay([job]), judge.replay([job])
-            (verdict,) = judge_jobs(judge, [(job, output)])
-            digests = [judge.layout.read_output_digests(each) for each in (output, expected)]
+        for index, (judge, member) in enumerate(zip(judges, members, strict=True)):
+            ((states, choices),), ((_, expected_choices),) = member._run_jobs([job]), judge._run_jobs([job])
+            (verdict,) = judge_jobs(judge, [(job, output := encode_edge(member, job, states, choices))])
             counts.update(honest=1, convicted=verdict.is_mismatch, undecided=verdict.has_unverified_token)
             honest_scores.append(verdict.score)
-            if not np.array_equal(*digests):
-                states = judge.layout.read_output_states(output)
-                (blind,) = judge_jobs(judge, [(job, judge.encode_output(job, states, digests[1].tobytes()))])
-                counts.update(flipped=1, convicted_without_digests=blind.is_mismatch)
+            if choices != expected_choices:
+                (blind,) = judge_jobs(judge, [(job, encode_edge(judge, job, states, expected_choices))])
+                counts.update(flipped=1, convicted_if_undeclared=blind.is_mismatch)
             if seed % 5 == 0:
-                (verdict,) = judge_jobs(judge, [(job, *cheater.replay([job]))])
+                (verdict,) = judge_jobs(judge, [(job, run_routed_job(judge, job, SkippingRouter()))])
                 counts.update(cheating=1, cheating_convicted=verdict.is_mismatch)
                 cheater_scores.append(verdict.score)
             if index == BLOCK_COUNT - 1 and seed < tied_request_count:

@@ -65,9 +65,9 @@ class CountingBlock(Block):
 
 
 def is_routing_equal(layout: BlockLayout, job: JobInput, *outputs: bytes) -> bool:
-    """Return whether the two `outputs` of `job` have the same routing digests. Without experts, they do."""
+    """Return whether the two `outputs` of `job` claim the same experts. Without experts, they do."""
     size_bytes = layout.count_output_rows(job) * layout.output_row_size_bytes
-    return np.array_equal(*(layout.read_output_digests(output[-size_bytes:]) for output in outputs))
+    return np.array_equal(*(layout.read_output_choices(output[-size_bytes:]) for output in outputs))
 
 
 def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequence[JobInput]) -> Tally:

@@ -15,7 +15,7 @@ from benchmarks.tolerance.ties import create_tied_states
 from shardex.manifest.schema import KvDtype, WireDtype
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
-from shardex.model.expert_routing import insert_digests
+from shardex.model.expert_routing import insert_choices
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model
@@ -94,8 +94,8 @@ def _encode_rows(rows: Array, layout: BlockLayout) -> tuple[bytes, int]:
     """Scale any row that is outside the default admissible range to just inside it."""
     rms = np.sqrt(np.mean(np.square(rows, dtype=np.float64), -1, keepdims=True))
     content = encode_states(rows * (rms.clip(1.001e-6, 0.999e4) / rms), layout.input_dtype)
-    digests = bytes(len(rows) * layout.input_row_size_bytes - len(content))
-    return insert_digests(content, len(rows), digests, 0), len(rows)
+    choices = bytes(len(rows) * layout.input_row_size_bytes - len(content))
+    return insert_choices(content, len(rows), choices, 0), len(rows)
 
 
 def _vary_rows(family: str, rows: Array, generator: np.random.Generator) -> Array:

@@ -12,10 +12,11 @@ from transformers import AttentionInterface, AutoModelForCausalLM, LlamaConfig, 
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 from transformers.models.llama.modeling_llama import LlamaDecoderLayer
 
+from shardex.manifest.schema import Experts
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.execution.rope import compute_frequencies
-from shardex.model.expert_routing import Router, extend_digests, hash_rows
+from shardex.model.expert_routing import Router, encode_choices
 from shardex.model.families import FAMILIES
 from shardex.model.job import JobInput
 from shardex.model.kernels.program import MIN_SCALE
@@ -23,11 +24,21 @@ from shardex.model.kernels.program import MIN_SCALE
 Member = Callable[[Sequence[JobInput]], list[bytes]]
 
 
-def encode_edge(block: Block, job: JobInput, states: Array, digests: bytes | bytearray) -> bytes:
+class SkippingRouter(Router):
+    """A cheater's: it claims the right experts, and runs one fewer."""
+
+    def route_layer(self, logits: Array, experts: Experts) -> Array:
+        return super().route_layer(logits, experts)[:, :-1]
+
+
+def run_routed_job(block: Block, job: JobInput, router: Router, matmul: Callable[..., Array] = np.matmul) -> bytes:
+    states = block.compute_routed_states(job, router, matmul=matmul)
+    return encode_edge(block, job, states, router.encode_choices(block.layout.read_input_choices(job.payload)))
+
+
+def encode_edge(block: Block, job: JobInput, states: Array, choices: bytes | bytearray) -> bytes:
     """Return a job's output, after its trace if it has one."""
-    layout = block.layout
-    trace = layout.create_trace(digests, job.prompt_token_count) if digests and layout.is_last else b""
-    return trace + block.encode_output(job, states, digests)
+    return block.layout.create_trace(choices, job.prompt_token_count) + block.encode_output(job, states, choices)
 
 
 def run_in_steps(block: Block, batch_size: int, jobs: Sequence[JobInput]) -> list[bytes]:
@@ -47,19 +58,14 @@ def run_in_steps(block: Block, batch_size: int, jobs: Sequence[JobInput]) -> lis
                 indices, block.run_steps([queues[index].pop(0) for index in indices]), strict=True
             ):
                 outputs[index] += output
-        for index, cache in caches.items() if block.layout.routing_size_bytes and block.layout.is_last else ():
-            trace = block.layout.create_trace(cache.routing_digests, jobs[index].prompt_token_count)
+        for index, cache in caches.items():
+            trace = block.layout.create_trace(cache.expert_choices, jobs[index].prompt_token_count)
             outputs[index] = trace + outputs[index]
     return outputs
 
 
 def run_with_matmul(block: Block, matmul: Callable[..., Array], jobs: Sequence[JobInput]) -> list[bytes]:
-    outputs = []
-    for job in jobs:
-        states = block.compute_routed_states(job, router := Router(), matmul=matmul)
-        digests = router.compute_digests(block.layout.read_input_digests(job.payload))
-        outputs.append(encode_edge(block, job, states, digests))
-    return outputs
+    return [run_routed_job(block, job, Router(), matmul) for job in jobs]
 
 
 def multiply_in_reverse(left: Array, right: Array, out: Array | None = None) -> Array:
@@ -152,14 +158,14 @@ class TransformersBlock:
                 block,
                 job,
                 states[index, block.layout.get_first_output_position(job) : len(inputs[index])],
-                self.compute_digests(job, index, len(jobs)),
+                self.encode_job_choices(job, index, len(jobs)),
             )
             for index, job in enumerate(jobs)
         ]
 
-    def compute_digests(self, job: JobInput, job_index: int, job_count: int) -> bytearray:
-        """Return the routing digests of one sequence of the latest batch."""
-        return bytearray()
+    def encode_job_choices(self, job: JobInput, job_index: int, job_count: int) -> bytes:
+        """Return the choices of experts of one sequence of the latest batch."""
+        return b""
 
 
 class TransformersFamilyBlock(TransformersBlock):
@@ -197,13 +203,12 @@ class TransformersFamilyBlock(TransformersBlock):
                 self._choices.append(torch.arange(architecture.experts.active_count).repeat(states[..., 0].numel(), 1))
         return states
 
-    def compute_digests(self, job: JobInput, job_index: int, job_count: int) -> bytearray:
-        input_digests, digests = self._block.layout.read_input_digests(job.payload), bytearray()
+    def encode_job_choices(self, job: JobInput, job_index: int, job_count: int) -> bytes:
         if not self._choices:
-            return digests
-        choices = torch.stack([each.unflatten(0, (job_count, -1))[job_index] for each in self._choices]).numpy()
-        extend_digests(digests, input_digests, hash_rows(choices[:, : len(input_digests)]).T, 0)
-        return digests
+            return b""
+        input_choices = self._block.layout.read_input_choices(job.payload)
+        choices = torch.stack([each.unflatten(0, (job_count, -1))[job_index] for each in self._choices], 1).numpy()
+        return encode_choices(input_choices, choices[: len(input_choices)])
 
 
 def create_members(

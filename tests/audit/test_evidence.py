@@ -51,8 +51,8 @@ def test_framing_by_altered_receipt(change):
 
 
 def test_unknown_format_version_is_named():
-    with pytest.raises(InvalidInputError, match="format_version=2"):
-        decode_evidence_file(msgspec.msgpack.encode({"format_version": 2, "future_field": 1}))
+    with pytest.raises(InvalidInputError, match="format_version=3"):
+        decode_evidence_file(msgspec.msgpack.encode({"format_version": 3, "future_field": 1}))
 
 
 @settings(derandomize=True, max_examples=500)

@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.tolerance.members import SkippingRouter, encode_edge, run_routed_job
 from benchmarks.tolerance.ties import create_tied_states
-from shardex.audit import routing
+from shardex.audit.expert_gaps import _ErrorMeter
 from shardex.audit.judge import judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
+from shardex.audit.routing import MAX_TIE_GAP
 from shardex.audit.score import compute_token_scores, do_outputs_agree
 from shardex.audit.span import judge_span_states
 from shardex.chain.checks import JudgeTokens, RunScreen
@@ -35,9 +37,8 @@ from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkp
 PROMPT_LENGTH, POSITION_COUNT = 270, 290
 
 
+TIE_COUNT = 96
 FLOAT32_MODELS = [("mixtral", "float32"), ("qwen3_moe", "float32"), ("gpt_oss", "float32"), ("glm4_moe", "float32")]
-# The smallest gap, and the effect of one swap in a last block's prompt, are within the noise of an int16 cache.
-with_float32_cache = pytest.mark.parametrize("model", FLOAT32_MODELS, ids="-".join, indirect=True)
 
 
 @pytest.fixture(scope="module", params=[*FLOAT32_MODELS, ("qwen3_moe", "int16")], ids="-".join)
@@ -59,67 +60,95 @@ def create_job(model, block_index, seed=0):
 
 
 class FlippingRouter(Router):
-    """In each layer, swaps the last active expert for the next at the positions whose gap has the given ranks."""
+    """In each layer, swaps the last active expert for the next wherever their gap is in `gap_range`."""
 
-    def __init__(self, ranks):
+    def __init__(self, gap_range=(0, 0.9 * MAX_TIE_GAP), max_count=POSITION_COUNT):
         super().__init__()
-        self._ranks = ranks
+        self._gap_range, self._max_count = gap_range, max_count
 
     def select_experts(self, logits, active_count):
         order = select_largest(logits, active_count + 1)
-        positions = np.argsort(-np.diff(np.take_along_axis(logits, order, 1))[:, -1])[self._ranks]
-        order[positions, -2] = order[positions, -1]
+        gaps = -np.diff(np.take_along_axis(logits, order, 1))[:, -1]
+        positions = np.flatnonzero((self._gap_range[0] <= gaps) & (gaps < self._gap_range[1]))[-self._max_count :]
+        if logits.strides[0]:  # A dense layer has no router.
+            order[positions, -2] = order[positions, -1]
         return order[:, :-1]
 
 
-def run_routed_job(block, job, router):
-    states = block.compute_routed_states(job, router)
-    return block.encode_output(job, states, router.compute_digests(block.layout.read_input_digests(job.payload)))
+def judge_edge(block, job, edge):
+    (verdict,) = judge_jobs(block, [(job, edge)])
+    return verdict.is_mismatch, verdict.has_unverified_token
 
 
 @pytest.mark.parametrize("block_index", [0, 1, 3])
-def test_flipped_near_ties_pass_only_with_their_digests(model, block_index):
-    block, job, router = Block(model[0], block_index, model[1]), create_job(model, block_index), FlippingRouter([0, 2])
-    output, states = run_routed_job(block, job, router), block.compute_routed_states(job, FlippingRouter([0, 2]))
-    undeclared = block.encode_output(job, states, bytes(POSITION_COUNT * block.layout.routing_size_bytes))
+def test_flipped_near_ties_pass_only_if_they_are_declared(model, block_index):
+    block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
+    output, states = run_routed_job(block, job, FlippingRouter()), block.compute_routed_states(job, FlippingRouter())
+    undeclared = encode_edge(block, job, states, block._run_jobs([job])[0][1])
     verdict, undeclared_verdict = judge_jobs(block, [(job, output), (job, undeclared)])
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
-    if not (block.layout.is_last and model[0].contract.is_kv_int16):  # There, the floor covers the flips.
-        assert verdict.score < model[0].contract.tolerance_floor / 10
-        assert undeclared_verdict.is_mismatch
+    assert verdict.score < model[0].contract.tolerance_floor / 10
+    assert undeclared_verdict.is_mismatch
 
 
-@with_float32_cache
 @pytest.mark.parametrize("block_index", [1, 3])
 def test_swap_of_distant_experts_convicts(model, block_index):
     block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
-    assert judge_jobs(block, [(job, run_routed_job(block, job, FlippingRouter([-1])))])[0].is_mismatch
+    edge = run_routed_job(block, job, FlippingRouter((3 * MAX_TIE_GAP, np.inf), max_count=1))
+    (verdict,) = judge_jobs(block, [(job, edge)])
+    assert verdict.is_mismatch
+    assert "gap=" in verdict.reason
+
+
+@pytest.mark.parametrize("block_index", [0, 1, 3])
+@pytest.mark.parametrize("claim", ["random_bytes", "zeros", "other_position"])
+def test_false_choices_do_not_excuse_wrong_states(model, block_index, claim):
+    block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
+    ((states, choices),), size_bytes = block._run_jobs([job]), block.layout.routing_size_bytes
+    states[-1] *= 1.1
+    false_choices = {
+        "random_bytes": np.random.default_rng(0).bytes(len(choices)),
+        "zeros": bytes(len(choices)),
+        "other_position": choices[size_bytes:] + choices[:size_bytes],
+    }
+    assert judge_edge(block, job, encode_edge(block, job, states, false_choices[claim])) == (True, False)
+
+
+def test_instability_that_a_false_choice_causes_does_not_excuse_it(model, monkeypatch):
+    block, job = Block(model[0], 1, model[1]), create_job(model, 1)
+    edge, select_experts = (
+        run_routed_job(block, job, FlippingRouter((3 * MAX_TIE_GAP, np.inf))),
+        _ErrorMeter.select_experts,
+    )
+
+    def select_and_destabilize(meter, logits, active_count):
+        choices = select_experts(meter, logits, active_count)
+        meter._trace.errors[:] = np.inf  # In every later layer.
+        return choices
+
+    monkeypatch.setattr(_ErrorMeter, "select_experts", select_and_destabilize)
+    assert judge_edge(block, job, edge) == (True, False)
 
 
 @pytest.mark.parametrize("block_index", [0, 1, 3])
 def test_running_one_expert_fewer_convicts(model, block_index):
-    manifest, tensors = model
-    experts = manifest.architecture.experts
-    architecture = replace(manifest.architecture, experts=replace(experts, active_count=experts.active_count - 1))
-    job = create_job(model, block_index)
-    outputs = Block(replace(manifest, architecture=architecture), block_index, tensors).replay([job])
-    assert judge_jobs(Block(manifest, block_index, tensors), [(job, *outputs)])[0].is_mismatch
+    block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
+    assert judge_edge(block, job, run_routed_job(block, job, SkippingRouter())) == (True, False)
 
 
-@with_float32_cache
-def test_flip_within_noise_that_the_search_misses_does_not_convict(model, monkeypatch):
+def test_gap_that_the_noise_explains_passes(model, monkeypatch):
     manifest, tensors = model
     job = create_job(model, 1)
-    noisy_block = Block(replace(manifest, contract=replace(manifest.contract, drift_bound=1e-4)), 1, tensors)
-    output = run_routed_job(noisy_block, job, FlippingRouter([0]))
-    monkeypatch.setattr(routing, "MAX_SWAP_COUNT", 0)
-    (verdict,) = judge_jobs(noisy_block, [(job, output)])
-    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
-    assert judge_jobs(Block(manifest, 1, tensors), [(job, output)])[0].is_mismatch
+    noisy_block = Block(replace(manifest, contract=replace(manifest.contract, drift_bound=3e-4)), 1, tensors)
+    output = run_routed_job(noisy_block, job, FlippingRouter((1e-4, 2e-3)))
+    monkeypatch.setattr("shardex.audit.judge.MAX_TIE_GAP", 1e-5)
+    monkeypatch.setattr("shardex.audit.expert_gaps.MAX_TIE_GAP", 1e-5)
+    assert judge_edge(noisy_block, job, output) == (False, False)
+    assert judge_edge(Block(manifest.replace_kv_dtype("float32"), 1, tensors), job, output) == (True, False)
 
 
 @pytest.mark.parametrize("block_index", [1, 3])
-def test_digests_of_steps_after_shared_prefixes_equal_those_of_the_reference(model, block_index):
+def test_choices_of_steps_after_shared_prefixes_equal_those_of_the_reference(model, block_index):
     block, job = Block(model[0], block_index, model[1], thread_count=3), create_job(model, block_index)
     size, cache, other_cache = block.layout.input_row_size_bytes, block.create_cache(300), block.create_cache(300)
     output = b""
@@ -130,8 +159,10 @@ def test_digests_of_steps_after_shared_prefixes_equal_those_of_the_reference(mod
         sampling = job.sampling if stop >= PROMPT_LENGTH else None
         step = BlockStep(cache, job.payload[start * size : stop * size], sampling, 4 if start >= PROMPT_LENGTH else 1)
         output += block.run_steps([BlockStep(other_cache, job.payload[: 2 * size], job.sampling), step])[1]
-    expected = run_routed_job(block, job, Router())
-    np.testing.assert_array_equal(*map(block.layout.read_output_digests, (output, expected)))
+    trace, expected = block.layout.split_edge(job, run_routed_job(block, job, Router()), POSITION_COUNT)
+    traces = trace, block.layout.create_trace(cache.expert_choices, PROMPT_LENGTH)
+    np.testing.assert_array_equal(*(block.layout.read_trace_choices(each)[:, :-1] for each in traces))
+    np.testing.assert_array_equal(*map(block.layout.read_output_choices, (output, expected)))
     claimed, reference = map(block.layout.read_output_states, (output, expected))
     assert compute_token_scores(claimed, reference, np.zeros_like(reference)).max() < 1e-5
 
@@ -150,37 +181,42 @@ async def test_span_follows_flips_in_every_block_and_finds_later_garbage(model, 
 
     output = first_job.payload
     for index in block_indices:
-        output = run_routed_job(blocks[index], replace(first_job, payload=output), FlippingRouter([0]))
+        output = run_routed_job(blocks[index], replace(first_job, payload=output), FlippingRouter())
     verdict = await judge_span_states(replay, model[0], block_indices, first_job, output)
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
     assert verdict.score < 1e-4
     layout = blocks[block_indices[-1]].layout
-    states = layout.read_output_states(output).copy()
+    trace, rows = layout.split_edge(first_job, output, POSITION_COUNT)
+    states = layout.read_output_states(rows).copy()
     states[-1] *= 1.1
-    wrong = layout.replace_output_states(output, states)
+    wrong = trace + layout.replace_output_states(rows, states)
     assert (await judge_span_states(replay, model[0], block_indices, first_job, wrong)).is_mismatch
+
+    output = first_job.payload
+    for index in block_indices:  # One distant swap per layer, in the first block only.
+        router = FlippingRouter((3 * MAX_TIE_GAP, np.inf), 1) if index == block_indices[0] else Router()
+        output = run_routed_job(blocks[index], replace(first_job, payload=output), router)
+    verdict = await judge_span_states(replay, model[0], block_indices, first_job, output)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (True, False)
 
 
 @pytest.mark.parametrize("block_index", [1, 3], ids=["resumed", "last"])
-def test_prompt_with_more_ties_than_one_digest_identifies_is_decided(model, block_index):
+def test_prompt_with_many_ties_is_decided(model, block_index):
     block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
-    layout, tie_count = block.layout, 2 * routing.MAX_SWAP_COUNT
-    inputs = create_tied_states(block, block.embed_input(job.payload), PROMPT_LENGTH - 1, tie_count)
+    layout = block.layout
+    inputs = create_tied_states(block, block.embed_input(job.payload), PROMPT_LENGTH - 1, TIE_COUNT)
     payload = Block(model[0], block_index - 1, model[1]).layout.replace_output_states(job.payload, inputs)
     job = judged_job = replace(job, payload=payload)
     if not layout.is_last:
         prefix = payload[: (PROMPT_LENGTH - 1) * layout.input_row_size_bytes]
         judged_job = replace(job, prefix_commitment=compute_digest(prefix))
 
-    def judge_states(states, digests):
-        trace = layout.create_trace(digests, PROMPT_LENGTH) if layout.is_last else b""
-        (verdict,) = judge_jobs(block, [(judged_job, trace + block.encode_output(job, states, digests))])
-        return verdict.is_mismatch, verdict.has_unverified_token
-
-    ((states, digests),) = Block(model[0], block_index, model[1], drift=1e-6)._run_jobs([job])
-    assert digests != block._run_jobs([job])[0][1]
-    assert judge_states(states, digests) == (False, False)
-    assert judge_states(inputs[-len(states) :], bytes(len(digests))) == (True, False)
+    ((states, choices),) = Block(model[0], block_index, model[1], drift=1e-6)._run_jobs([job])
+    assert choices != block._run_jobs([job])[0][1]
+    assert judge_edge(block, judged_job, encode_edge(block, job, states, choices)) == (False, False)
+    for claimed_choices in (choices, bytes(len(choices))):
+        edge = encode_edge(block, job, inputs[-len(states) :], claimed_choices)
+        assert judge_edge(block, judged_job, edge) == (True, False)
 
 
 def test_screen_of_a_last_block_ignores_the_trace(model):
@@ -195,7 +231,7 @@ def test_screen_of_a_last_block_ignores_the_trace(model):
 async def test_screen_of_a_prompt_with_many_ties_is_decided(model, is_lazy):
     block, job, layout = Block(model[0], 3, model[1], drift=1e-6), create_job(model, 3), ChainLayout(model[0])
     judge = Block(model[0], 3, model[1])
-    inputs = create_tied_states(judge, judge.embed_input(job.payload), PROMPT_LENGTH - 1, 2 * routing.MAX_SWAP_COUNT)
+    inputs = create_tied_states(judge, judge.embed_input(job.payload), PROMPT_LENGTH - 1, TIE_COUNT)
     job = replace(job, payload=BlockLayout(model[0], 2).replace_output_states(job.payload, inputs))
     garbage = block.encode_output(
         job, inputs[PROMPT_LENGTH - 1 :], bytes(POSITION_COUNT * block.layout.routing_size_bytes)
@@ -227,8 +263,7 @@ async def test_token_check_of_a_span_ignores_the_trace(model):
     chain_model = SimpleNamespace(manifest=mock.Mock(content=model[0]), layout=ChainLayout(model[0]))
     receipts = [Receipt(b"", "", index, "", POSITION_COUNT, PROMPT_LENGTH, job.sampling, b"", b"") for index in blocks]
     last_job = create_job(model, 3)
-    ((states, digests),) = blocks[3]._run_jobs([last_job])
-    edge = blocks[3].layout.create_trace(digests, PROMPT_LENGTH) + blocks[3].encode_output(last_job, states, digests)
+    edge = b"".join(blocks[3].replay_with_trace(last_job))
     assert not (await judges.judge_span(chain_model, receipts, job.payload, edge)).is_mismatch
     wrong_edge = edge[:-4] + bytes([edge[-4] ^ 1]) + edge[-3:]
     assert (await judges.judge_span(chain_model, receipts, job.payload, wrong_edge)).is_mismatch
@@ -293,4 +328,4 @@ def test_replacement_refuses_inherited_rows_whose_experts_it_did_not_run(model):
 
     inherit_rows(Router())
     with pytest.raises(VerificationError, match="other experts"):
-        inherit_rows(FlippingRouter([0]))
+        inherit_rows(FlippingRouter())

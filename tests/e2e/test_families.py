@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
+from pathlib import Path
 
 import pytest
 import torch
 from gguf import GGMLQuantizationType
 from transformers import AutoTokenizer
 
+from shardex.audit.routing import MAX_TIE_GAP
 from shardex.cluster.api_client import ApiClient, ApiError
+from tests.e2e.choice_recorder import ChoiceRecorder, read_recorded_choices
 from tests.model.checkpoints import (
     FAMILY_SETTINGS,
     VOCABULARY_SIZE,
@@ -21,6 +25,7 @@ from tests.model.checkpoints import (
     write_mistral3_checkpoint,
 )
 from tests.model.gguf_files import convert_tensors, create_metadata, write_gguf, write_source
+from tests.model.routed_oracle import compute_routed_logits
 from tests.support import fetch_metric, run_shardex, wait_until
 
 PROMPT_LENGTH = 80
@@ -66,7 +71,10 @@ async def test_families_match_transformers_and_only_cheaters_are_convicted(start
 
 
 @pytest.mark.parametrize("model_type", ["gpt_oss", "glm4_moe", RECURRENT_NAMES[0], *OPTIONAL_NAMES])
-async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(start_cluster, tmp_path, model_type):
+async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(
+    start_cluster, tmp_path, monkeypatch, model_type
+):
+    monkeypatch.chdir(Path(__file__).parents[2])  # The members import ChoiceRecorder.
     sizes, name = (
         {"num_hidden_layers": 8, "max_position_embeddings": 1024, "initializer_range": 0.1},
         str(tmp_path / "model"),
@@ -76,18 +84,30 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
     else:
         oracle = write_checkpoint(tmp_path / "model", create_config(model_type, **sizes))
     settings = {"min_prefix_multiplication_count": 1}
-    cluster = await start_cluster(
-        models=(name,), draft_model=name, standin_count=0, member_count=8, drift=1e-6, node_settings=settings
-    )
-    body = {"model": name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
+    (choices_directory := tmp_path / "choices").mkdir()
+    has_experts = any(hasattr(module, "experts") for module in oracle.modules())
+    behaviors = ((8, f"{ChoiceRecorder.__module__}:ChoiceRecorder={choices_directory}"),) if has_experts else ()
+    options = {"member_count": 8, "behaviors": behaviors, "drift": 1e-6, "node_settings": settings}
+    cluster = await start_cluster(models=(name,), draft_model=name, standin_count=0, **options)
+    body = {"model": name, "temperature": 0, "ignore_eos": True, "return_token_ids": True, "seed": 0}
     pids, generator = {node.id: node.pid for node in cluster.description.nodes}, torch.Generator().manual_seed(0)
     prompt_length = 600 if model_type in RECURRENT_NAMES else 200  # Their first snapshot is at 512.
     prompt = torch.randint(VOCABULARY_SIZE, [prompt_length], generator=generator).tolist()
 
     def assert_tokens_match(token_ids):
-        """An int16 KV cache may decide a near tie otherwise."""
-        logits = oracle(torch.tensor([prompt + token_ids[:-1]])).logits[0, len(prompt) - 1 :]
+        """An int16 KV cache may decide a near tie otherwise, and any rounding one between experts."""
+        all_ids = prompt + token_ids
+        if has_experts:
+            attempts, parts = read_recorded_choices(choices_directory, body["seed"]), []
+            for start, stop in itertools.pairwise([*attempts, len(all_ids)]):
+                logits, gap = compute_routed_logits(oracle, all_ids[: stop - 1], start, attempts[start])
+                assert gap < MAX_TIE_GAP
+                parts.append(logits)
+            logits = torch.cat(parts)
+        else:
+            logits = oracle(torch.tensor([all_ids[:-1]])).logits[0, len(prompt) - 1 :]
         assert (logits.amax(1) - logits[range(len(token_ids)), token_ids]).max() < 2e-3
+        body["seed"] += 1
 
     async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
 
@@ -103,9 +123,7 @@ async def test_family_matches_transformers_with_drafts_a_prefix_and_a_failover(s
             accepted_count = await fetch_metric(cluster, "drafts_accepted_total")
             return 10 < accepted_count < await fetch_metric(cluster, "drafts_sent_total")
 
-        last_token_id = prompt[-1]
         await wait_until(send_request_and_count_drafts)
-        prompt[-1] = last_token_id  # Otherwise timing would select the long answer, and its near ties between experts.
         response, token_ids = await send_request(), []
         assert response["usage"]["prompt_tokens_details"]["cached_tokens"] > 100
         async for event in client.stream_events("/v1/completions", body | {"prompt": prompt, "max_tokens": 400}):

@@ -218,6 +218,24 @@ async def test_failed_pass_ends_only_its_jobs():
     assert (failed_job.cache, job.output) == (None, b"p")
 
 
+@pytest.mark.parametrize("parameter_count", [SMALL_PARAMETER_COUNT, LARGE_PARAMETER_COUNT], ids=["inline", "thread"])
+@pytest.mark.parametrize("name", ["count_pending_prompt_rows", "take_prompt_step", "take_step", "record_pass"])
+@run_in_virtual_time
+async def test_exception_in_a_turn_ends_only_its_jobs(name, parameter_count):
+    member = FakeMember(parameter_count)
+    async with asyncio.timeout(30):
+        await wait_for_jobs([stream := member.start_job(b"p"), failed_job := member.start_job(b"p")])
+        if name == "take_step":
+            member.send_step(failed_job)
+        else:
+            failed_job = member.start_job(bytes(300))
+        with mock.patch.object(member.meter if name == "record_pass" else failed_job, name, side_effect=IndexError):
+            await wait_for_jobs([failed_job])
+        member.send_step(stream)
+        await wait_for_jobs([stream, job := member.start_job(bytes(300))])
+    assert (failed_job.cache, stream.output, job.output) == (None, b"pt", bytes(300))
+
+
 @pytest.mark.parametrize("seed", range(10))
 @run_in_virtual_time
 async def test_every_row_is_computed_once_and_in_order(seed):

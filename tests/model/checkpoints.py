@@ -68,8 +68,7 @@ def write_checkpoint(directory: Path, config, dtype: torch.dtype = torch.float32
     model = auto_class.from_config(config)
     for name, parameter in model.named_parameters():
         if name.endswith("bias"):
-            limit = 0.1 if config.model_type == "gpt_oss" else 0.5  # Its many biases would determine the routing.
-            parameter.data.uniform_(-limit, limit)
+            parameter.data.uniform_(-0.5, 0.5)
         elif "norm" in name:
             parameter.data += torch.rand_like(parameter) - 0.5
         elif name.endswith("sinks"):

@@ -9,7 +9,7 @@ from shardex.ledger.receipt import SignedReceipt, compute_digest, verify_receipt
 from shardex.manifest.schema import SignedManifest
 from shardex.model.job import JobInput
 
-EVIDENCE_FORMAT_VERSION = 1
+EVIDENCE_FORMAT_VERSION = 2  # Version 1 differs only for mixtures of experts; see `routing_digests.py`.
 _DIGEST_SIZE_BYTES = 32
 _HASHED_PART_SIZE_BYTES = 1 << 20
 
@@ -71,9 +71,9 @@ def decode_evidence_file(content: bytes) -> EvidenceFile:
     """Parse an evidence file. The caller verifies its manifest and its evidence."""
     try:
         format_version = msgspec.msgpack.decode(content, type=_FileHeader).format_version
-        if format_version != EVIDENCE_FORMAT_VERSION:
+        if not 1 <= format_version <= EVIDENCE_FORMAT_VERSION:
             raise InvalidInputError(
-                f"the evidence file has format_version={format_version}; expected {EVIDENCE_FORMAT_VERSION}"
+                f"the evidence file has format_version={format_version}; expected 1 to {EVIDENCE_FORMAT_VERSION}"
             )
         return msgspec.msgpack.decode(content, type=EvidenceFile)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -13,7 +13,8 @@ from blake3 import blake3
 
 from shardex.audit.conditioning import SKETCH_SIZE, ReferenceTrace
 from shardex.audit.evidence import has_forged_prefix
-from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim, read_routing_claim
+from shardex.audit.expert_gaps import judge_expert_gaps
+from shardex.audit.routing import MAX_TIE_GAP, ClaimedRouter, PinnedRouter, RoutingClaim, read_routing_claim
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -89,19 +90,21 @@ def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list
     return [_check_tokens(block, job, output) or Verdict(False, False, 0.0, "") for job, output in claims]
 
 
-def judge_states(block: Block, job: JobInput, output: bytes) -> Verdict:
-    """Judge the states of a well-formed `output` as a replica does whose own replay differs from them.
+def judge_states(block: Block, job: JobInput, edge: bytes) -> Verdict:
+    """Judge the states of a well-formed `edge` as a replica does whose own replay differs from them.
 
     All runs are in float64, because an error of this machine's kernels would otherwise raise its own tolerance.
     """
-    routing, states = read_routing_claim(block.layout, job, b"", output), block.layout.read_output_states(output)
+    prefix, output = block.layout.split_edge(job, edge, block.layout.count_positions(job.payload))
+    routing, states = read_routing_claim(block.layout, job, prefix, output), block.layout.read_output_states(output)
     return _judge_adaptively(block, job, states, 0, routing, lambda _: None, REFERENCE_DTYPE)
 
 
 def replay_job(block: Block, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None = None) -> bytes:
     """Return the output of `job`, with the noise of run `noisy_run_index`, or no bytes if `job` is inadmissible.
 
-    Near ties between experts are decided as `routing` claims.
+    A noisy run has the experts that `routing` claims. A run without noise has those within MAX_TIE_GAP, and its output
+    shows which: like any run with `routing` or noise, it starts with its trace.
     """
     if not is_job_admissible(block.manifest, block.block_index, job):
         return b""
@@ -111,10 +114,11 @@ def replay_job(block: Block, job: JobInput, noisy_run_index: int | None, routing
     if noisy_run_index is not None:
         seed = blake3(job.payload).digest() + bytes([noisy_run_index])
         matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
-    router = ClaimedRouter(routing, block.layout.start_layer) if routing else Router()
+    max_gap = MAX_TIE_GAP if noisy_run_index is None else math.inf
+    router = ClaimedRouter(routing, block.layout.start_layer, max_gap) if routing else Router()
     states = block.compute_routed_states(job, router, matmul=matmul)
-    input_digests = block.layout.read_input_digests(job.payload)
-    return block.encode_output(job, states, router.compute_digests(input_digests))
+    choices = router.encode_choices(block.layout.read_input_choices(job.payload))
+    return block.layout.create_trace(choices, job.prompt_token_count) + block.encode_output(job, states, choices)
 
 
 def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position_count: int) -> int:
@@ -185,13 +189,17 @@ def _judge_job(
     claimed = block.layout.read_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
     scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
-    if block.layout.routing_size_bytes and scores.max() > block.manifest.contract.tolerance_floor:
-        # A near tie may have flipped.
-        router = ClaimedRouter(read_routing_claim(block.layout, job, prefix, output), block.layout.start_layer)
-        replayed = block.compute_routed_states(job, router)
+    gap_verdict = Verdict(False, False, 0.0, "")
+    floor = block.manifest.contract.tolerance_floor
+    if block.layout.routing_size_bytes and scores.max() > floor and np.isfinite(replayed).all():  # A tie may flip.
+        routing = read_routing_claim(block.layout, job, prefix, output)
+        replayed = block.compute_routed_states(job, router := ClaimedRouter(routing, block.layout.start_layer))
+        gap_verdict = _judge_gaps(block, job, routing, np.fmax.reduce(router.gaps), on_suspicion)
+        if gap_verdict.is_mismatch:
+            return gap_verdict
         scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
     max_score = float(scores.max(initial=0))
-    if max_score <= block.manifest.contract.tolerance_floor:
+    if max_score <= floor:
         verdict = Verdict(False, False, max_score, "")
     elif not np.isfinite(replayed).all():
         return Verdict(False, True, max_score, "the block's weights overflow float32 on this input")
@@ -202,7 +210,27 @@ def _judge_job(
         verdict = _judge_adaptively(block, job, claimed[: row + 1], row, routing, on_suspicion)
         if not verdict.is_mismatch and len(claimed) > 1:
             verdict = _judge_adaptively(block, job, claimed, 0, routing, on_suspicion)
-    return verdict if verdict.is_mismatch else _check_tokens(block, job, output, has_exact_tokens) or verdict
+    if verdict.is_mismatch:
+        return verdict
+    verdict = gap_verdict if gap_verdict.has_unverified_token else verdict
+    return _check_tokens(block, job, output, has_exact_tokens) or verdict
+
+
+def _judge_gaps(
+    block: Block, job: JobInput, routing: RoutingClaim, gaps: Array, on_suspicion: SuspicionCallback
+) -> Verdict:
+    """`gaps` has each position's largest gap. The first wide one needs no later position, so it is tried alone."""
+    verdict, positions = Verdict(False, False, 0.0, ""), np.flatnonzero(gaps > MAX_TIE_GAP).tolist()
+
+    def on_run(run_index: int) -> None:
+        if run_index == SUSPICION_RUN_COUNT:
+            on_suspicion(job)
+
+    for position in sorted({*positions[:1], *positions[-1:]}):
+        payload = job.payload[: (position + 1) * block.layout.input_row_size_bytes]
+        if (verdict := judge_expert_gaps(block, payload, routing, BIAS_SIGNS, TOLERANCE_FACTOR, on_run)).is_mismatch:
+            break
+    return verdict
 
 
 def _judge_adaptively(
@@ -236,15 +264,12 @@ def _judge_adaptively(
         noisy_states = states.astype(noisy_dtype, copy=False)
         noisy = block.compute_reference(noisy_states, matmul, noisy_router, first_position, trace.create_observer())
         decided_count = trace.count_stable_positions()
-        if routing.digests:
-            decided_count = min(decided_count, router.count_decided_positions(noisy_router, TOLERANCE_FACTOR))
         tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
-        if not routing.digests:  # With experts, each further run may show that a choice was a tie.
-            early_tolerances = _compute_early_tolerances(tolerances, float(trace.errors.max()), run_index + 1)
-            if ((scores > early_tolerances) & find_outliers(scores, tolerances)).any():
-                scores = np.where(scores > early_tolerances, scores, 0)
-                break
+        early_tolerances = _compute_early_tolerances(tolerances, float(trace.errors.max()), run_index + 1)
+        if ((scores > early_tolerances) & find_outliers(scores, tolerances)).any():
+            scores = np.where(scores > early_tolerances, scores, 0)
+            break
     return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
 
 

@@ -5,7 +5,7 @@ from blake3 import blake3
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE
-from shardex.model.expert_routing import insert_digests
+from shardex.model.expert_routing import insert_choices
 from shardex.model.job import JobInput, Sampling, get_routing_size_bytes
 from shardex.model.wire import encode_states
 
@@ -24,7 +24,7 @@ def create_probe_input(manifest: Manifest, block_index: int, seed: int) -> JobIn
         # Uniform values in [-amplitude, amplitude) have an RMS of 0.58 * amplitude.
         amplitude = min(max(1.0, 4 * contract.min_input_rms), contract.max_input_rms)
         payload = encode_states(((integers * 2.0**-31 - 1) * amplitude).reshape(token_count, -1), contract.wire_dtype)
-        payload = insert_digests(
+        payload = insert_choices(
             payload, token_count, bytes(token_count * get_routing_size_bytes(manifest, block_index - 1)), 0
         )
     return JobInput(payload, (token_count + 1) // 2, Sampling(temperature=1.0, top_p=0.9, seed=seed % (1 << 64)))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
-from shardex.audit.routing import RoutingClaim, read_edge_claim
+from shardex.audit.routing import MAX_TIE_GAP, RoutingClaim, read_edge_claim
 from shardex.audit.score import compute_token_scores, iterate_job_tiles
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -54,11 +54,16 @@ async def judge_span_states(
     routing, first_position = None, layout.get_first_output_position(job)
     row_count = position_count - first_position  # Inherited rows are not judged.
     size_bytes = row_count * layout.output_row_size_bytes
+
+    def read_claim(edge: bytes) -> RoutingClaim:
+        start_layer = manifest.blocks[block_indices.start].start_layer
+        return read_edge_claim(layout, job, edge, len(edge) - size_bytes, start_layer)
+
     if layout.routing_size_bytes and output_size_bytes == size_bytes:
-        routing = read_edge_claim(layout, job, output, len(output) - size_bytes)
+        routing = await asyncio.to_thread(read_claim, output)
     job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
     last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
-    if not last_job.payload or not layout.has_output_size(last_job, replayed):
+    if not last_job.payload or not len(replayed):
         is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
         return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
     if output_size_bytes != size_bytes:
@@ -66,6 +71,8 @@ async def judge_span_states(
     tiles = iterate_tiles(replayed, layout.output_row_size_bytes, row_count, layout.hidden_size)
     if not await asyncio.to_thread(all, (np.isfinite(layout.read_output_states(tile)).all() for tile in tiles)):
         return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
+    if routing and not routing.is_repeated_by(await asyncio.to_thread(read_claim, replayed)):
+        return Verdict(True, False, math.inf, f"the claimed experts have a gap above {MAX_TIE_GAP}")
 
     async def compute_scores(content: bytes, rounded_count: int = 0) -> Array:
         if not content:  # Noise made an inner edge inadmissible.

@@ -8,6 +8,7 @@ import typer
 
 from shardex.audit.evidence import decode_evidence_file, verify_evidence
 from shardex.audit.judge import judge_jobs
+from shardex.audit.routing_digests import convert_digests
 from shardex.audit.verdict import Verdict
 from shardex.cli.options import JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node
@@ -56,7 +57,7 @@ def run_verify(
         block = _read_block(resolve_model_directory(model), manifest.content, receipt.block_index)
     else:
         block = _find_local_block(manifest.content, receipt.block_index)
-    claim = evidence.create_job_input(), evidence.output
+    claim = convert_digests(block, evidence.create_job_input(), evidence.output, receipt.token_count)
     (verdict,) = judge_jobs(block, [claim], has_exact_tokens=bool(receipt.salt))
     _print_result(manifest, evidence.signed_receipt, verdict, is_json)
     if not verdict.is_mismatch:

@@ -99,6 +99,7 @@ class Batcher:
         self._prefill_timer: asyncio.TimerHandle | None = None
         self._interval_s = 0.0  # Between the scheduler's frames, as the latest jobs' tickets state it.
         self._is_scheduled = False
+        self._pass_jobs: list[Job] = []  # Those that an exception in the current turn fails.
         self._started_at_s = 0.0
         self._loop = asyncio.get_running_loop()
 
@@ -187,7 +188,24 @@ class Batcher:
     def _schedule_turn(self) -> None:
         if not self._is_scheduled:
             self._is_scheduled = True
-            self._loop.call_soon(self._run_turn)
+            self._loop.call_soon(self._call_in_turn, self._run_turn)
+
+    def _call_in_turn(self, function: Callable[[], None]) -> None:
+        try:
+            function()
+        except Exception:
+            self._abort_turn()
+
+    def _abort_turn(self) -> None:
+        """Fail the jobs of the current pass, or without one all that wait, since the next turn would fail alike."""
+        jobs = self._pass_jobs or [*self._decoding_jobs, *(job for job in self._prompts if job.pending_steps)]
+        logger.exception("a turn with %d jobs failed", len(jobs))
+        self._pass_jobs, self._is_scheduled = [], False
+        for job in jobs:
+            self.remove_job(job)
+        if jobs:
+            self._schedule_turn()
+            self._handle_error([job for job in jobs if job.is_running])
 
     def _run_turn(self) -> None:
         self._started_at_s = get_monotonic_s()
@@ -207,11 +225,16 @@ class Batcher:
             return
         if next_pass:
             self._complete_pass(next_pass, _compute_pass(next_pass))
+        self._pass_jobs = []
         continue_turn()
 
     async def _run_in_thread(self, current_pass: Pass, continue_turn: Callable[[], None]) -> None:
-        self._complete_pass(current_pass, await asyncio.to_thread(_compute_pass_in_thread, current_pass))
-        continue_turn()
+        try:
+            self._complete_pass(current_pass, await asyncio.to_thread(_compute_pass_in_thread, current_pass))
+            self._pass_jobs = []
+            continue_turn()
+        except Exception:
+            self._abort_turn()
 
     def _end_turn(self) -> None:
         self._is_scheduled = bool(self._decoding_jobs) or any(job.pending_steps for job in self._prompts)
@@ -227,7 +250,7 @@ class Batcher:
         if iteration_count:
             self._loop.call_soon(self._defer_turn, iteration_count - 1)
         else:
-            self._run_turn()
+            self._call_in_turn(self._run_turn)
 
     def _take_decode_pass(self) -> Pass:
         """Take the pending steps of the streams of the oldest one's block."""
@@ -239,6 +262,7 @@ class Batcher:
             if job.block is block:
                 jobs.append(job)
                 position_count += job.computed_count
+        self._pass_jobs = jobs
         mean_position, row_cost = position_count // len(jobs), layout.parameter_counts[block_index]
         step_cost = layout.compute_step_cost(block_index, mean_position, 1)
         if len(jobs) > MIN_PIPELINED_JOB_COUNT:
@@ -315,6 +339,7 @@ class Batcher:
         next_pass = Pass([], [], 0, self._prompts[first_job].queued_at_s, True)
         free_count, times = self._compute_max_prompt_row_count(first_job), self._meter.current
         for job in waiting_jobs:
+            self._pass_jobs = [*next_pass.jobs, job]
             pending_count = job.count_pending_prompt_rows()
             token_count = min(pending_count, free_count)
             cost = layout.compute_step_cost(block_index, job.computed_count, token_count)
@@ -334,6 +359,7 @@ class Batcher:
             times.cached_position_count += job.computed_count
             if token_count < pending_count:
                 break  # Its next rows have an earlier deadline than any other job's.
+        self._pass_jobs = next_pass.jobs
         return next_pass
 
     def _compute_max_prompt_row_count(self, job: Job) -> int:

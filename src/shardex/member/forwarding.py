@@ -96,7 +96,7 @@ class Forwarder:
                     continue
                 output = altered_output
                 committed_input, committed_output = behavior.alter_committed_tensors(job, committed_input, output)
-            if job.needs_trace and output:
+            if job.needs_trace:
                 trace = job.take_trace(job.cache)
                 output, committed_output = trace + output, trace + committed_output
             results.append((job, job.complete_step(output, committed_input, committed_output)))

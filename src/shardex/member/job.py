@@ -11,6 +11,7 @@ The steps of a regular frame are never queued, and need only `commit_rows`; see 
 
 import asyncio
 import collections
+import itertools
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -25,6 +26,7 @@ from shardex.chain.ticket import Ticket
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.execution.block import Block, BlockStep, KvCache
+from shardex.model.job import TRACE_PART_SIZE_BYTES, get_trace_size_bytes
 from shardex.transport.connection import Connection
 
 _NO_STEP = Step(b"", 0, b"")
@@ -79,8 +81,9 @@ class Job:
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
         self._prefix_hashers: dict[int, blake3] = {}  # Of a resumed job, by edge index, with the failed job's salt.
-        self._inherited_digests = bytearray()  # The routing digests in a resumed job's cached output rows.
+        self._inherited_choices = bytearray()  # The experts in a resumed job's cached output rows.
         self.needs_trace = loaded.layout.has_experts and loaded.is_last
+        self._trace_offset = 0  # Of the first byte of the trace that has not been sent.
         self._handle_end = handle_end
 
     @property
@@ -119,7 +122,9 @@ class Job:
         if self.ticket.is_resumed:
             self._prefix_hashers.setdefault(edge_index, blake3(self.ticket.prefix_ticket_id)).update(part)
             if edge_index > self.loaded.block_index and self.block.layout.routing_size_bytes:
-                self._inherited_digests += self.block.layout.read_output_digests(part).tobytes()
+                layout, size_bytes = self.block.layout, self.block.layout.output_row_size_bytes
+                for offset in range(0, len(part), size_bytes):
+                    self._inherited_choices += part[offset + layout.output_state_size_bytes : offset + size_bytes]
 
     def verify_prefix(self) -> None:
         """Raise VerificationError unless a resumed job has the failed one's edges and experts.
@@ -129,13 +134,17 @@ class Job:
         for edge_index, hasher in self._prefix_hashers.items():
             if hasher.digest() != self.ticket.prefix_digests[edge_index]:
                 raise VerificationError(f"edge_index={edge_index} is not the one that the failed ticket committed")
-        if self.cache and not self.cache.routing_digests.startswith(self._inherited_digests):
+        if self.cache and not self.cache.expert_choices.startswith(self._inherited_choices):
             raise VerificationError("the cached positions ran other experts than the inherited rows claim")
 
     def take_trace(self, cache: KvCache) -> bytes:
-        """Return the bytes that precede the first output row, if `needs_trace`."""
-        self.needs_trace = False
-        return self.block.layout.create_trace(cache.routing_digests, self.prompt_token_count)
+        """Return the whole parts of the trace that `cache` has completed, or at the end of the prompt all the rest."""
+        start, stop = self._trace_offset, get_trace_size_bytes(self.block.manifest, self.prompt_token_count)
+        self.needs_trace = cache.token_count < self.prompt_token_count
+        if self.needs_trace:
+            stop = min(stop, len(cache.expert_choices)) // TRACE_PART_SIZE_BYTES * TRACE_PART_SIZE_BYTES
+        self._trace_offset = stop
+        return bytes(cache.expert_choices[start:stop])
 
     def count_pending_prompt_rows(self) -> int:
         last = self.pending_steps[-1]
@@ -186,7 +195,16 @@ class Job:
             step.ticket = None
         if token_count == self.prompt_token_count and self.loaded.is_last:
             step.position = token_count - 1
+        if len(output) > TRACE_PART_SIZE_BYTES and self.loaded.is_last and token_count <= self.prompt_token_count:
+            return self._divide_trace(step)
         return (step,)
+
+    def _divide_trace(self, step: Step) -> list[Step]:
+        """Give each whole part of the trace in `step` a step of its own."""
+        row_size_bytes = 0 if self.needs_trace else self.loaded.layout.row_sizes_bytes[-1]
+        offsets = range(0, len(step.payload) - row_size_bytes + 1, TRACE_PART_SIZE_BYTES)
+        parts = [step.payload[start:stop] for start, stop in itertools.pairwise([*offsets, len(step.payload)])]
+        return [replace(step, payload=part) for part in parts]
 
     def commit_rows(
         self, token_count: int, input_rows: bytes, output_rows: bytes, digests: bytes, tags: bytes

@@ -45,7 +45,7 @@ class Recomputer:
     async def _run_probe(self, _: Connection, request: RunProbe) -> bytes:
         loaded = self._get_block(request.manifest_id, request.block_index)
         job = create_probe_input(loaded.manifest.content, loaded.block_index, request.seed)
-        return (await self._replay_job(loaded, job))[1]
+        return b"".join(await self._replay_job(loaded, job))
 
     def _get_block(self, manifest_id: str, block_index: int) -> LoadedBlock:
         loaded = self._blocks.get((manifest_id, block_index))

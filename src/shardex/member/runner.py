@@ -203,7 +203,7 @@ class JobRunner:
             ticket, job_key = session.verifier.verify_ticket(sealed, block_index)
             if ticket.ticket_id != ticket_id:
                 raise VerificationError(f"the ticket is not that of ticket_id={ticket_id.hex()}")
-            self._check_route(ticket, sealed.gateway_id, sender.peer_id, block_index)
+            self._check_route(ticket, sealed.gateway_id, sender, block_index)
             session.verifier.consume_sequence(ticket.sequences[block_index])
         except VerificationError as error:
             logger.debug("ignored a step from peer_id=%s: %s", sender.peer_id, error)
@@ -286,11 +286,14 @@ class JobRunner:
     def get_memory_limit_bytes(self) -> int:
         return self._node.config.get_job_memory_limit_bytes(self.weight_bytes)
 
-    def _check_route(self, ticket: Ticket, gateway_id: str, sender_id: str, index: int) -> None:
+    def _check_route(self, ticket: Ticket, gateway_id: str, sender: Connection, index: int) -> None:
+        sender_id = sender.peer_id
         if ticket.member_ids[index : index + 1] != [self._node.identity.node_id]:
             raise VerificationError(f"the ticket does not give block_index={index} to this member")
         if sender_id != gateway_id and (ticket.relayed_edges[index] or sender_id != ticket.member_ids[index - 1]):
             raise VerificationError(f"the ticket does not give edge_index={index} to the sender")
+        if sender_id != gateway_id and self._links.connections.get(sender_id, sender) is not sender:
+            raise VerificationError(f"the step on edge_index={index} did not arrive on the sender's link")
 
     def _reserve_resources(self, job: Job) -> None:
         """Reserve all that the job can need until the gateway extends it."""

@@ -44,4 +44,5 @@ def _run_job_in_steps(block: Block, job: JobInput) -> bytes:
     offsets = range(prompt_size_bytes, len(job.payload), row_size_bytes)
     payloads = [job.payload[:prompt_size_bytes], *(job.payload[start : start + row_size_bytes] for start in offsets)]
     cache = block.create_cache(block.layout.count_positions(job.payload))
-    return b"".join(block.run_steps([BlockStep(cache, payload, job.sampling)])[0] for payload in payloads)
+    rows = b"".join(block.run_steps([BlockStep(cache, payload, job.sampling)])[0] for payload in payloads)
+    return block.layout.create_trace(cache.expert_choices, job.prompt_token_count) + rows

@@ -1,52 +1,42 @@
-"""Which experts a position runs, and the digests by which a member commits to its choices.
+"""Which experts a position runs, and how a member commits to them.
 
-Rounding can flip a near tie between two experts, so each output row ends in one digest per layer: the XOR of a hash
-of every (position, expert) that the layer has run up to that row. A block's last layer runs only for output rows, so
-its digest covers only the row's own, and the next block accumulates it. Each block forwards the earlier digests, for
-the check of a span. `audit/routing.py` recovers the choices from the digests.
-A dense layer counts as running the first experts, by a margin that is no tie.
+Rounding can flip a near tie between two experts, so each output row ends in its **choices**: for every layer so far,
+the indices of the position's active experts, in ascending order. Each block forwards those of the earlier blocks, for
+the check of a span. A dense layer counts as running the first experts, by a margin that is no tie.
 
-One digest identifies at most 48 choices, and the last block has no rows for the prompt. So it sends a **trace** before
-its first row: the digests of its own layers, except the last, at every `TRACE_STRIDE`th position.
+The last block has no rows for the prompt. So its edge starts with a **trace**: the choices of every earlier position.
+Its last layer runs only for output rows, so the trace says nothing about that layer.
 """
 
 import numpy as np
 
 from shardex.manifest.schema import Experts
 from shardex.model.arrays import Array
-
-DIGEST_DTYPE = np.dtype("<u8")
-
-
-def hash_choices(positions: Array, expert_indices: Array) -> Array:
-    """Return SplitMix64 of each pair. It need not resist an attacker: a digest only selects among near ties."""
-    values = (((positions << 16) + expert_indices + 1).astype(DIGEST_DTYPE)) * np.uint64(0x9E3779B97F4A7C15)
-    values = (values ^ (values >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
-    values = (values ^ (values >> 27)) * np.uint64(0x94D049BB133111EB)
-    hashes: Array = values ^ (values >> 31)
-    return hashes
+from shardex.model.job import compute_choices_size_bytes, get_expert_index_size_bytes
 
 
-def hash_rows(choices: Array) -> Array:
-    """Return the XOR of each position's hashes. The last two axes of `choices` are position and rank."""
-    positions = np.arange(choices.shape[-2])[:, None]
-    hashes: Array = np.bitwise_xor.reduce(hash_choices(positions, choices), -1)
-    return hashes
+def get_choice_dtype(expert_count: int) -> np.dtype[np.generic]:
+    return np.dtype(f"<u{get_expert_index_size_bytes(expert_count)}")
 
 
-def extend_digests(digests: bytearray, input_digests: Array, hashes: Array, first_position: int) -> None:
-    """Replace the rows of `digests` from `first_position` on. The axes of both arrays are (position, layer).
+def encode_choices(input_choices: Array, choices: Array) -> bytes:
+    """Return one row per position, given the earlier blocks' choices and a block's own, which may have any order.
 
-    A row is one integer here, because each call of NumPy takes 10 µs once a pass has evicted the processor's caches.
+    The axes of both arrays are (position, layer, rank).
     """
-    input_count, count = input_digests.shape[1], input_digests.shape[1] + hashes.shape[1]
-    accumulated_mask = (1 << 64 * (count - 1)) - (1 << 64 * max(input_count - 1, 0))
-    row_size_bytes = count * DIGEST_DTYPE.itemsize
-    del digests[first_position * row_size_bytes :]
-    row = int.from_bytes(digests[-row_size_bytes:], "little")
-    for input_row, hash_row in zip(input_digests, hashes, strict=True):
-        row = row & accumulated_mask ^ int.from_bytes(input_row.tobytes() + hash_row.tobytes(), "little")
-        digests += row.to_bytes(row_size_bytes, "little")
+    values = np.concatenate([input_choices, np.sort(choices)], 1, dtype=input_choices.dtype, casting="unsafe")
+    position_count, layer_count, active_count = values.shape
+    size_bytes = compute_choices_size_bytes(layer_count * active_count * values.itemsize)
+    rows = np.zeros((position_count, size_bytes // values.itemsize), values.dtype)
+    rows[:, : layer_count * active_count] = values.reshape(position_count, -1)
+    return rows.tobytes()
+
+
+def decode_choices(rows: Array, layer_count: int, experts: Experts) -> Array:
+    """Return the axes (position, layer, rank), given the bytes of each position's choices as a row of `rows`."""
+    dtype = get_choice_dtype(experts.count)
+    values = rows[:, : layer_count * experts.active_count * dtype.itemsize].copy().view(dtype)
+    return values.reshape(len(rows), layer_count, experts.active_count)
 
 
 def select_largest(logits: Array, count: int) -> Array:
@@ -78,23 +68,20 @@ class Router:
     def select_experts(self, logits: Array, active_count: int) -> Array:
         return select_largest(logits, active_count)
 
-    def compute_digests(self, input_digests: Array) -> bytearray:
-        """Return the digests of all positions; none for a model without experts."""
-        digests = bytearray()
-        if self.choices:
-            extend_digests(digests, input_digests, hash_rows(np.stack(self.choices)).T, 0)
-        return digests
+    def encode_choices(self, input_choices: Array) -> bytes:
+        """Return the choices of all positions; none for a model without experts."""
+        return encode_choices(input_choices, np.stack(self.choices, 1)) if self.choices else b""
 
 
-def insert_digests(rows: bytes, row_count: int, digests: bytes | bytearray, suffix_size_bytes: int) -> bytes:
-    """Insert an equal part of `digests` into each row, before its final `suffix_size_bytes`."""
-    if not row_count or not digests:
+def insert_choices(rows: bytes, row_count: int, choices: bytes | bytearray, suffix_size_bytes: int) -> bytes:
+    """Insert an equal part of `choices` into each row, before its final `suffix_size_bytes`."""
+    if not row_count or not choices:
         return rows
-    row_size_bytes, size_bytes = len(rows) // row_count, len(digests) // row_count
+    row_size_bytes, size_bytes = len(rows) // row_count, len(choices) // row_count
     parts: list[bytes | bytearray] = []
     start = 0
     for index in range(row_count):
         stop = (index + 1) * row_size_bytes - suffix_size_bytes
-        parts += rows[start:stop], digests[index * size_bytes : (index + 1) * size_bytes]
+        parts += rows[start:stop], choices[index * size_bytes : (index + 1) * size_bytes]
         start = stop
     return b"".join([*parts, rows[start:]])

@@ -3,7 +3,7 @@
 All values are little-endian. The input of the first block is one uint32 token ID per position. Every other
 input, and the output of every block but the last, is one state per position, as `wire.py` encodes it. The output of
 the last block has one row per sampled position: the float32 state before the final norm, then a uint32 token ID.
-In a mixture of experts, the routing digests of all layers so far follow the state in every output row, and a
+In a mixture of experts, the choices of all layers so far follow the state in every output row, and a
 chain's last edge starts with the trace that `expert_routing.py` describes.
 """
 
@@ -14,8 +14,7 @@ from shardex.model.kernels.program import GROUP_SIZE, WIRE_GROUP_SIZE_BYTES
 
 TOKEN_SIZE_BYTES = 4
 VALUE_SIZE_BYTES = 4
-ROUTING_DIGEST_SIZE_BYTES = 8
-TRACE_STRIDE = 8  # Prompt positions per row of a trace.
+TRACE_PART_SIZE_BYTES = 256 << 10  # A trace may exceed a message, so all but its end travels in steps of this size.
 
 
 class Sampling(Struct, frozen=True, array_like=True, gc=False):
@@ -38,18 +37,26 @@ class JobInput(Struct, frozen=True, array_like=True, gc=False):
     prefix_commitment: bytes = b""
 
 
+def get_expert_index_size_bytes(expert_count: int) -> int:
+    return 1 if expert_count <= 256 else 2
+
+
+def compute_choices_size_bytes(unpadded_size_bytes: int) -> int:
+    """Pad to an odd multiple of 4 bytes: rows stay aligned, and differ in size from `audit/routing_digests.py`'s."""
+    return unpadded_size_bytes + (4 - unpadded_size_bytes) % 8
+
+
 def get_routing_size_bytes(manifest: Manifest, block_index: int) -> int:
-    """Return the size of the routing digests in one output row of a block."""
-    block = manifest.blocks[block_index]
-    return ROUTING_DIGEST_SIZE_BYTES * block.stop_layer if manifest.architecture.experts else 0
+    """Return the size of the choices of experts in one output row of a block."""
+    if not (experts := manifest.architecture.experts):
+        return 0
+    index_count = manifest.blocks[block_index].stop_layer * experts.active_count
+    return compute_choices_size_bytes(index_count * get_expert_index_size_bytes(experts.count))
 
 
 def get_trace_size_bytes(manifest: Manifest, prompt_token_count: int) -> int:
     """Return the size of the trace that precedes the rows of the last edge."""
-    if not manifest.architecture.experts:
-        return 0
-    layer_count = manifest.blocks[-1].stop_layer - manifest.blocks[-1].start_layer - 1
-    return max(0, prompt_token_count - 1) // TRACE_STRIDE * layer_count * ROUTING_DIGEST_SIZE_BYTES
+    return max(0, prompt_token_count - 1) * get_routing_size_bytes(manifest, len(manifest.blocks) - 1)
 
 
 def get_edge_dtype(manifest: Manifest, edge_index: int) -> WireDtype:

@@ -2,12 +2,11 @@
 
 import numpy as np
 
-from shardex.manifest.schema import Manifest
+from shardex.manifest.schema import Experts, Manifest
 from shardex.model.arrays import TOKEN_DTYPE, Array
-from shardex.model.expert_routing import DIGEST_DTYPE, insert_digests
+from shardex.model.expert_routing import decode_choices, insert_choices
 from shardex.model.job import (
     TOKEN_SIZE_BYTES,
-    TRACE_STRIDE,
     JobInput,
     get_edge_dtype,
     get_routing_size_bytes,
@@ -24,7 +23,9 @@ class BlockLayout:
     def __init__(self, manifest: Manifest, block_index: int) -> None:
         self._manifest = manifest
         self.hidden_size = manifest.architecture.hidden_size
-        self.start_layer = manifest.blocks[block_index].start_layer
+        self.layers = manifest.blocks[block_index].layers
+        self.start_layer, self.stop_layer = self.layers.start, self.layers.stop
+        self._experts = manifest.architecture.experts or Experts(0, 0, False)
         self.is_first = block_index == 0
         self.is_last = block_index == len(manifest.blocks) - 1
         row_sizes_bytes = list_row_sizes_bytes(manifest)
@@ -48,7 +49,7 @@ class BlockLayout:
         return edge[:offset], edge[offset:]
 
     def get_output_offset(self, job: JobInput, edge: bytes, position_count: int) -> int:
-        """Return the offset at which `split_edge` splits. The output of a probe or an old screen has no trace."""
+        """Return the offset at which `split_edge` splits. The result of `Block.replay` has no trace."""
         first_position = self.get_first_output_position(job)
         offset = first_position * self.output_row_size_bytes
         if self.is_last:
@@ -73,7 +74,7 @@ class BlockLayout:
         return decode_states(output, self.output_row_size_bytes, self.hidden_size, self.output_dtype)
 
     def replace_output_states(self, output: bytes, states: Array) -> bytes:
-        """Return `output` with other states, and the same routing digests and tokens."""
+        """Return `output` with other states, and the same choices of experts and tokens."""
         rows, size_bytes = self._view_output(output, np.dtype(np.uint8)).copy(), self.output_state_size_bytes
         rows[:, :size_bytes] = np.frombuffer(encode_states(states, self.output_dtype), np.uint8).reshape(-1, size_bytes)
         return rows.tobytes()
@@ -84,30 +85,30 @@ class BlockLayout:
             :, (self.output_row_size_bytes - self._token_size_bytes) // TOKEN_SIZE_BYTES :
         ]
 
-    def read_input_digests(self, payload: bytes) -> Array:
-        """Return the routing digests of the earlier blocks, with the shape (row, layer)."""
+    def read_input_choices(self, payload: bytes) -> Array:
+        """Return the experts of the earlier blocks, with the axes (row, layer, rank)."""
         rows = np.frombuffer(payload, np.uint8).reshape(-1, self.input_row_size_bytes)
-        return rows[:, TOKEN_SIZE_BYTES if self.is_first else self.input_state_size_bytes :].copy().view(DIGEST_DTYPE)
+        return decode_choices(rows[:, self.input_state_size_bytes :], self.start_layer, self._experts)
 
-    def read_output_digests(self, output: bytes) -> Array:
-        """Return the routing digests, with the shape (row, layer)."""
-        stop = self.output_row_size_bytes - self._token_size_bytes
-        return (
-            self._view_output(output, np.dtype(np.uint8))[:, stop - self.routing_size_bytes : stop]
-            .copy()
-            .view(DIGEST_DTYPE)
-        )
+    def read_output_choices(self, output: bytes) -> Array:
+        """Return the experts of all layers so far, with the axes (row, layer, rank)."""
+        rows = self._view_output(output, np.dtype(np.uint8))
+        return decode_choices(rows[:, self.output_state_size_bytes :], self.stop_layer, self._experts)
 
-    def create_trace(self, digests: bytes | bytearray, prompt_token_count: int) -> bytes:
-        """Return a last block's trace, given the routing digests of all its positions."""
-        rows = np.frombuffer(digests, DIGEST_DTYPE).reshape(-1, self.routing_size_bytes // DIGEST_DTYPE.itemsize)
-        return rows[TRACE_STRIDE - 1 : prompt_token_count - 1 : TRACE_STRIDE, self.start_layer : -1].tobytes()
+    def read_trace_choices(self, trace: bytes) -> Array:
+        """Like `read_output_choices`, for whole rows of a trace."""
+        rows = np.frombuffer(trace, np.uint8).reshape(-1, self.routing_size_bytes)
+        return decode_choices(rows, self.stop_layer, self._experts)
 
-    def add_output_digests(self, rows: bytes, digests: bytes | bytearray) -> bytes:
-        """Complete output rows that lack their routing digests, with the final ones of `digests`."""
+    def create_trace(self, choices: bytes | bytearray, prompt_token_count: int) -> bytes:
+        """Return the bytes that precede a last block's rows, given the choices of all its positions."""
+        return bytes(choices[: get_trace_size_bytes(self._manifest, prompt_token_count)]) if self.is_last else b""
+
+    def add_output_choices(self, rows: bytes, choices: bytes | bytearray) -> bytes:
+        """Complete output rows that lack their choices of experts, with the final ones of `choices`."""
         row_count = len(rows) // (self.output_row_size_bytes - self.routing_size_bytes)
         size_bytes = row_count * self.routing_size_bytes
-        return insert_digests(rows, row_count, digests[len(digests) - size_bytes :], self._token_size_bytes)
+        return insert_choices(rows, row_count, choices[len(choices) - size_bytes :], self._token_size_bytes)
 
     def _view_output(self, output: bytes, dtype: np.dtype[np.generic]) -> Array:
         return np.frombuffer(output, dtype).reshape(-1, self.output_row_size_bytes // dtype.itemsize)

@@ -112,7 +112,7 @@ class Block:
             row_count = output_count = self._count_step_rows(step)
             if self._head:
                 output_count = 0 if step.sampling is None else step.sampled_row_count
-            elif step.is_cache_only and not self.layout.routing_size_bytes:  # The digests cover the last layer too.
+            elif step.is_cache_only and not self.layout.routing_size_bytes:  # The choices cover the last layer too.
                 output_count = 0
             if self._head and step.sampling is not None:
                 if not 0 < output_count <= row_count:
@@ -132,7 +132,7 @@ class Block:
             rows = iter(self._head.sample_rows(b"".join(outputs), samples))
             outputs = [b"".join(itertools.islice(rows, output_count)) for _, _, output_count in segments]
         if self.layout.routing_size_bytes:
-            return list(map(self.layout.add_output_digests, outputs, (step.cache.routing_digests for step in steps)))
+            return list(map(self.layout.add_output_choices, outputs, (step.cache.expert_choices for step in steps)))
         return outputs
 
     def run_matrix(
@@ -168,17 +168,16 @@ class Block:
 
     def replay_with_trace(self, job: JobInput) -> tuple[bytes, bytes]:
         """Return the trace that precedes a last block's output on its edge, and the result of `replay`."""
-        ((states, digests),) = self._run_jobs([job])
-        trace = self.layout.create_trace(digests, job.prompt_token_count) if digests and self.layout.is_last else b""
-        return trace, self.encode_output(job, states, digests)
+        ((states, choices),) = self._run_jobs([job])
+        return self.layout.create_trace(choices, job.prompt_token_count), self.encode_output(job, states, choices)
 
-    def encode_output(self, job: JobInput, states: Array, routing_digests: bytes | bytearray = b"") -> bytes:
-        """Return a job's output, given the states of its output rows and the digests of all its positions."""
+    def encode_output(self, job: JobInput, states: Array, expert_choices: bytes | bytearray = b"") -> bytes:
+        """Return a job's output, given the states of its output rows and the experts of all its positions."""
         if self._head is None:
-            return self.layout.add_output_digests(encode_states(states, self.layout.output_dtype), routing_digests)
+            return self.layout.add_output_choices(encode_states(states, self.layout.output_dtype), expert_choices)
         samples = [(job.sampling, job.prompt_token_count - 1 + row) for row in range(len(states))]
         rows = self._head.sample_rows(encode_states(states, "float32"), samples)
-        return self.layout.add_output_digests(b"".join(rows), routing_digests)
+        return self.layout.add_output_choices(b"".join(rows), expert_choices)
 
     def compute_states(
         self, jobs: Sequence[JobInput], dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul | None = None
@@ -241,17 +240,17 @@ class Block:
     def _iterate_layers(self) -> Iterator[LayerWeights]:
         return iter(self._layers)
 
-    def _run_jobs(self, jobs: Sequence[JobInput]) -> list[tuple[Array, bytearray]]:
-        """Return the states of each job's output rows, and its routing digests."""
-        layout, digests = self.layout, []
+    def _run_jobs(self, jobs: Sequence[JobInput]) -> list[tuple[Array, bytes | bytearray]]:
+        """Return the states of each job's output rows, and its choices of experts."""
+        layout, choices = self.layout, []
 
         def create_extension(job: JobInput) -> _Extension:
             cache = self.create_cache(layout.count_positions(job.payload))
-            digests.append(cache.routing_digests)
+            choices.append(cache.expert_choices)
             return (cache, cache.capacity, layout.count_output_rows(job)), job.payload
 
         outputs = self._extend_sequences(map(create_extension, jobs), len(jobs))
-        return list(zip((self._view_states(output).copy() for output in outputs), digests, strict=True))
+        return list(zip((self._view_states(output).copy() for output in outputs), choices, strict=True))
 
     def _count_step_rows(self, step: BlockStep) -> int:
         row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)
@@ -271,7 +270,7 @@ class Block:
         memory = self._executor.run_pass(
             payload if self._is_input_direct else self.embed_input(payload).tobytes(),
             segments,
-            self.layout.read_input_digests(payload) if self.layout.routing_size_bytes else None,
+            self.layout.read_input_choices(payload) if self.layout.routing_size_bytes else None,
         )
         offset, size_bytes = 0, self.layout.hidden_size * VALUE_SIZE_BYTES
         if is_encoded:

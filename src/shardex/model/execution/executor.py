@@ -15,7 +15,7 @@ from shardex.model.execution.page_pool import PagePool
 from shardex.model.execution.recurrent_cache import ChunkPools, RecurrentCache
 from shardex.model.execution.rope import get_rotation_table
 from shardex.model.execution.weights import LayerWeights, MlpWeights
-from shardex.model.expert_routing import DIGEST_DTYPE, extend_digests
+from shardex.model.expert_routing import encode_choices
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.job_layout import BlockLayout
@@ -93,7 +93,7 @@ class Executor:
         state_width, mlp_width = pad_to_panels(architecture.hidden_size), pad_to_panels(architecture.intermediate_size)
         max_mlp_width = pad_to_panels(max(layer.mlp.gate.output_size if layer.mlp else 0 for layer in layers))
         # In values per row: the states; the input and the output of a product; the same for the slots of experts;
-        # the input or the output of a gate; each layer's choices of experts, and their hashes; and the routing table.
+        # the input or the output of a gate; each layer's choices of experts; and the routing table.
         widths = (
             state_width,
             max(state_width, query_width, max_mlp_width, *(pad_to_panels(layer.output.input_size) for layer in layers)),
@@ -108,7 +108,6 @@ class Executor:
             experts.active_count * max(state_width, 2 * mlp_width),
             state_width if architecture.recurrence else 0,
             2 * experts.active_count * len(layers),
-            2 * len(layers) if experts.count else 0,
             4 * experts.active_count + experts.count,
         )
         (
@@ -118,7 +117,6 @@ class Executor:
             self._slot_outputs,
             self._gates,
             self._choices,
-            self._hashes,
             table,
             size_bytes,
         ) = itertools.accumulate(VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths)
@@ -151,10 +149,7 @@ class Executor:
                 *(self._create_mlp_operations(layer, layer.mlp) if layer.mlp else ()),
             ]
             operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
-        if experts.count:
-            self._tables.append(flags := np.array([bool(layer.router) for layer in layers], np.int64))
-            hashing = Operation(program.HASH_CHOICES, self._choices, self._hashes, len(layers))
-            operations.append(hashing._replace(weights=flags.ctypes.data))
+        self._dense_indices = [index for index, layer in enumerate(layers) if not layer.router]
         self.encoded_offset = self._inputs if layout.output_dtype == "int16" else 0
         if self.encoded_offset:
             stride = layout.output_state_size_bytes
@@ -173,8 +168,8 @@ class Executor:
         for pool in (self.pool, *(self._chunk_pools or ())):
             pool.release_spare_granules()
 
-    def run_pass(self, states: bytes, segments: Sequence[Segment], input_digests: Array | None = None) -> memoryview:
-        """Extend the caches by `states`. A mixture of experts needs the routing digests of the input rows.
+    def run_pass(self, states: bytes, segments: Sequence[Segment], input_choices: Array | None = None) -> memoryview:
+        """Extend the caches by `states`. A mixture of experts needs the choices in the input rows.
 
         Until this thread's next pass, the result has the float32 output rows at offset 0, and their wire encoding at
         `encoded_offset`.
@@ -203,8 +198,8 @@ class Executor:
         for cache, row_count, _ in segments:  # After the pass, these objects have left the processor's caches.
             cache.token_count += row_count
         output = self._program.run_pass(states, total_row_count, total_output_count, rotations[1], fields)
-        if input_digests is not None:
-            self._extend_digests(output, segments, input_digests)
+        if input_choices is not None:
+            self._record_choices(output, segments, input_choices)
         return output
 
     def _extend_rotations(self, position_count: int) -> tuple[int, tuple[int, ...], list[Array]]:
@@ -216,11 +211,26 @@ class Executor:
         fields = (*(table.ctypes.data for table in tables), *self._batch_fields)
         return min(map(len, tables)) - _OVERREAD_COUNT, fields, tables
 
-    def _extend_digests(self, workspace: memoryview, segments: Sequence[Segment], input_digests: Array) -> None:
-        hashes, stop = np.ndarray((len(input_digests), len(self._layers)), DIGEST_DTYPE, workspace, self._hashes), 0
+    def _read_choices(self, workspace: memoryview, segments: Sequence[Segment], total_row_count: int) -> Array:
+        """Return the experts of the latest pass, with the axes (row, layer, rank)."""
+        shape = len(self._layers), MAX_PASS_ROW_COUNT, self._active_count
+        choices = np.ndarray(shape, np.int64, workspace, self._choices)[:, :total_row_count]
+        if any(output_count < row_count for _, row_count, output_count in segments):
+            # The last layer has routed only the output rows.
+            is_output = [row >= count - output_count for _, count, output_count in segments for row in range(count)]
+            routed_choices, choices[-1] = choices[-1, : sum(is_output)].copy(), 0
+            choices[-1, is_output] = routed_choices
+        if self._dense_indices:
+            choices[self._dense_indices] = np.arange(self._active_count)
+        return choices.swapaxes(0, 1)
+
+    def _record_choices(self, workspace: memoryview, segments: Sequence[Segment], input_choices: Array) -> None:
+        """Replace each cache's `expert_choices` from its first new position on."""
+        content, stop = encode_choices(input_choices, self._read_choices(workspace, segments, len(input_choices))), 0
+        size_bytes = len(content) // len(input_choices)
         for cache, row_count, _ in segments:
-            rows = slice(stop, stop := stop + row_count)
-            extend_digests(cache.routing_digests, input_digests[rows], hashes[rows], cache.token_count - row_count)
+            rows = content[stop : (stop := stop + row_count * size_bytes)]
+            cache.expert_choices[(cache.token_count - row_count) * size_bytes :] = rows
 
     def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
         """Yield the operations that compute queries, keys and values."""

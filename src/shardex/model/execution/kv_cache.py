@@ -26,7 +26,7 @@ class PageLease:
 class KvCache:
     """Up to `capacity` positions of one sequence. Its pages return to `pool` when it is dropped."""
 
-    __slots__ = ("_leases", "_pages", "_shared_page_count", "capacity", "pool", "routing_digests", "token_count")
+    __slots__ = ("_leases", "_pages", "_shared_page_count", "capacity", "expert_choices", "pool", "token_count")
 
     def __init__(self, pool: PagePool, capacity: int) -> None:
         self._pages = array("q")
@@ -35,7 +35,7 @@ class KvCache:
         self.pool = pool
         self.capacity = capacity
         self.token_count = 0
-        self.routing_digests = bytearray()  # See `expert_routing`. The next pass drops those of truncated positions.
+        self.expert_choices = bytearray()  # See `expert_routing`. The next pass drops those of truncated positions.
 
     def find_restorable_count(self, position_count: int) -> int:
         """Return the most positions, up to `position_count`, to which this cache can return."""
@@ -59,7 +59,7 @@ class KvCache:
         leases = source._leases.copy()  # A thread may still run the source's last pass, which may move its pages.
         self._leases, self._shared_page_count = leases[:page_count], page_count
         self._pages = array("q", [lease.address for lease in self._leases])
-        self.token_count, self.routing_digests = position_count, source.routing_digests.copy()
+        self.token_count, self.expert_choices = position_count, source.expert_choices.copy()
         if remainder:
             KvCache.reserve_pages(self, position_count)
             self.pool.copy_page(leases[page_count].address, self._pages[page_count])

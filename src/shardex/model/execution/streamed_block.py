@@ -41,9 +41,9 @@ class StreamedBlock(Block):
                 index
             )
 
-    def _run_jobs(self, jobs: Sequence[JobInput]) -> list[tuple[Array, bytearray]]:
-        results = []
+    def _run_jobs(self, jobs: Sequence[JobInput]) -> list[tuple[Array, bytes | bytearray]]:
+        results: list[tuple[Array, bytes | bytearray]] = []
         for job in jobs:
             states = self.compute_routed_states(job, router := Router())
-            results.append((states, router.compute_digests(self.layout.read_input_digests(job.payload))))
+            results.append((states, router.encode_choices(self.layout.read_input_choices(job.payload))))
         return results

@@ -9,7 +9,6 @@ import numpy as np
 from shardex.model.kernels import simd
 from shardex.model.kernels.program import (
     DISPATCH,
-    MAX_PASS_ROW_COUNT,
     MIN_SIGMOID_SUM,
     PANEL_WIDTH,
     ROUTE,
@@ -149,26 +148,6 @@ def _combine_row(batch: Batch, operation: Operation, row: int) -> None:
             )
         target = batch.workspace + operation.target + 4 * (row * size + channel)
         simd.store_lanes(target, load_vector(target) + total, size - channel)
-
-
-@register_kernel
-def hash_row(batch: Batch, operation: Operation, row: int, output_row: int, position: int) -> None:
-    """Write `expert_routing.hash_rows` of a row's choices in each of `input_size` layers.
-
-    The last layer has routed only the output rows, among which this row is `output_row`. If that is negative, the last
-    hash is 0.
-    """
-    layer_count, active_count = operation.input_size, batch.active_count
-    for layer in range(layer_count):
-        total, routed_row = np.uint64(0), row if layer < layer_count - 1 else output_row
-        choices = batch.workspace + operation.source + 8 * active_count * (layer * MAX_PASS_ROW_COUNT + routed_row)
-        for rank in range(active_count if routed_row >= 0 else 0):
-            expert = load_integer(choices + 8 * rank) if load_integer(operation.weights + 8 * layer) else rank
-            value = np.uint64((position << 16) + expert + 1) * np.uint64(0x9E3779B97F4A7C15)
-            value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-            value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-            total ^= value ^ (value >> np.uint64(31))
-        store_integer(batch.workspace + operation.target + 8 * (row * layer_count + layer), np.int64(total))
 
 
 @register_kernel

@@ -57,18 +57,6 @@ def _select_outputs(batch: Batch, operation: Operation, segments: int) -> None:
 
 
 @register_kernel
-def _hash_choices(batch: Batch, operation: Operation, segments: int) -> None:
-    first_row = output_stop = 0
-    for index in range(batch.segment_count):
-        _, position, row_count, output_count = _read_segment(segments, index)
-        output_stop += output_count
-        for row in range(row_count):
-            output_row = output_stop - row_count + row if row >= row_count - output_count else -1
-            experts.hash_row(batch, operation, first_row + row, output_row, position + row)
-        first_row += row_count
-
-
-@register_kernel
 def _append_heads(batch: Batch, operation: Operation, segments: int, start: int, stop: int, scratch: int) -> None:
     """Run the (segment, KV head) pairs numbered `start` to `stop`. In this order, threads fault in different pages."""
     rows = batch.workspace + operation.source
@@ -143,7 +131,7 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
     if operation.kind == program.MULTIPLY:
         max_group_count = min(row_count * operation.slots_per_row, batch.expert_count) or 1
         return max_group_count * -(-operation.output_size // program.PANEL_WIDTH)
-    if operation.kind in (program.ROUTE, program.HASH_CHOICES):
+    if operation.kind == program.ROUTE:
         return 1
     if operation.kind == program.APPEND:
         return batch.segment_count * batch.kv_head_count
@@ -209,8 +197,6 @@ def _run_items(
         experts.multiply_groups(batch, operation, start, stop, scratch)
     elif operation.kind == program.SELECT_OUTPUTS:
         _select_outputs(batch, operation, segments)
-    elif operation.kind == program.HASH_CHOICES:
-        _hash_choices(batch, operation, segments)
     elif program.ROUTE <= operation.kind <= program.COMBINE:
         experts.run_routing_operation(batch, operation, row_count, start, stop, scratch)
     elif operation.kind == program.APPEND:

@@ -23,7 +23,7 @@ SWIGLU_ALPHA, SWIGLU_LIMIT = 1.702, 7.0
 MIN_SIGMOID_SUM = 1e-20  # Added to the sum that normalizes the weights of a sigmoid router.
 
 NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE, ROUTE, DISPATCH, COMBINE = range(9)
-DECODE, ENCODE, SELECT_TOKEN, RECUR, GATE, HASH_CHOICES = range(9, 15)
+DECODE, ENCODE, SELECT_TOKEN, RECUR, GATE = range(9, 14)
 
 MAX_PASS_ROW_COUNT = 256
 # Recurrent layers; see `delta_rule.py` and `execution/recurrent_cache.py`.
@@ -43,8 +43,7 @@ KV_SCALE_SIZE_BYTES = 4  # Per position and head, for the key and again for the 
 class Operation(NamedTuple):
     """`source`, `target` and `residual` are byte offsets in the workspace; `weights` and `factors` are addresses.
 
-    The `weights` of attention are its sinks, if not 0. Those of RECUR are a `RecurrentLayer`, and those of
-    HASH_CHOICES are one int64 per layer, which is 0 for a dense one.
+    The `weights` of attention are its sinks, if not 0. Those of RECUR are a `RecurrentLayer`.
     """
 
     kind: int

@@ -4,7 +4,6 @@ import random
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.arrays import Array
@@ -110,18 +109,6 @@ class MlpSkipper(LayerSkipper):
 
     saved_share = 2 / 3
     skipped_parts = (".down_proj", ".w2")
-
-
-class ExpertSkipper(MlpSkipper):
-    """Runs one expert fewer in every layer. In a model without experts, it skips one MLP."""
-
-    def _load_block(self, loaded: LoadedBlock) -> Block:
-        manifest = loaded.manifest.content
-        if not (experts := manifest.architecture.experts) or experts.active_count == 1:
-            return super()._load_block(loaded)
-        architecture = replace(manifest.architecture, experts=replace(experts, active_count=experts.active_count - 1))
-        tensors = read_tensors(self.node.cache.read_file(loaded.manifest, manifest.blocks[loaded.block_index].file))
-        return Block(replace(manifest, architecture=architecture), loaded.block_index, tensors)
 
 
 class Quantizer(WeightCheater):

@@ -1,16 +1,26 @@
 """Members that compute correctly, and lie in their commitments or reports."""
 
+import asyncio
+import contextlib
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from shardex.chain.checks import FetchEdge
 from shardex.chain.commitments import TAG_SIZE_BYTES
+from shardex.chain.frames import Frame, create_frame
 from shardex.chain.hop_times import HopTimes
 from shardex.chain.messages import FailureCause, JobFailed, Step
+from shardex.errors import ShardexError
 from shardex.member.job import Job
 from shardex.model.execution.block import Block
+from shardex.tasks import start_task
 from shardex.testing.behaviors.cheater import Cheater
+from shardex.transport.connection import Connection
+from shardex.transport.messages import Priority
+from shardex.trust.identity import Role
+
+_DUPLICATE_DELAY_S = 0.01
 
 _FALSE_REPORT_COUNT = 20
 _JOBS_PER_DIRECTION = 50
@@ -72,6 +82,28 @@ class StepDuplicator(Liar):
 
     def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
         return (step, step) if job in self.skipped_jobs else (step,)
+
+
+class TicketDuplicator(Liar):
+    """Sends the first step of a resumed job on a second connection, and then on the link."""
+
+    def should_skip(self, job: Job) -> bool:
+        return job.ticket.is_resumed and job.destination is not job.gateway and super().should_skip(job)
+
+    def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
+        if not (step.ticket and job in self.skipped_jobs and job.destination.dialled_address):
+            return (step,)
+        start_task(self._send_twice(job.destination, create_frame(job.loaded.block_index + 1, [step])))
+        return ()
+
+    async def _send_twice(self, link: Connection, frame: Frame) -> None:
+        assert link.dialled_address
+        with contextlib.suppress(ShardexError):
+            connection = await self.node.endpoint.connect(*link.dialled_address, Role.MEMBER, link.peer_id)
+            connection.send(frame, Priority.DECODE)
+            await asyncio.sleep(_DUPLICATE_DELAY_S)
+            connection.close()
+        link.send(frame, Priority.DECODE)
 
 
 class Flooder(Liar):

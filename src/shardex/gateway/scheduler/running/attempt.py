@@ -41,7 +41,7 @@ from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, M
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.gateway.scheduler.routing.speed import StepTimer
 from shardex.model.admissibility import is_admissible
-from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
+from shardex.model.job import TOKEN_SIZE_BYTES, TRACE_PART_SIZE_BYTES, get_trace_size_bytes
 from shardex.transport.file_buffer import FileBuffer
 
 _START_TIMEOUT_S = 5.0
@@ -384,7 +384,12 @@ class Attempt:
             token_count = self.committed_count + 1
         else:
             token_count = self.ticket.prompt_token_count
-            row = payload[get_trace_size_bytes(manifest.content, token_count) :]
+            missing_trace_bytes = get_trace_size_bytes(manifest.content, token_count) - len(self._last_edge)
+            if len(payload) == TRACE_PART_SIZE_BYTES <= missing_trace_bytes:
+                self._hashers[self._last_edge_index].update(payload)
+                self._last_edge.append_bytes(payload)
+                return
+            row = payload[missing_trace_bytes:]
         if step.position != token_count - 1 or len(row) != layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(payload)} bytes")
         if token_count > self.issued_count:
