@@ -8,4 +8,4 @@
 
 **Cost.** Such a prompt differs from that of transformers, which has the same fault.
 
-**Test.** `tests/model/test_tool_results.py`.
+**Test.** `tests/model/test_chat_prompt.py`.

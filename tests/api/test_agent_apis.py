@@ -1,6 +1,7 @@
 """/v1/responses and /v1/messages through their SDKs, with a local and a remote scheduler."""
 
 import json
+import sys
 from unittest import mock
 
 import aiohttp
@@ -172,6 +173,7 @@ async def test_reason_of_an_early_end_is_reported(model, engine, responses, mess
     engine.scripts = [model.write_answer("Why.", "One. Two.")] * 3
     response = await create_response(responses, is_streamed, max_output_tokens=2)
     assert (response.status, response.incomplete_details.reason) == ("incomplete", "max_output_tokens")
+    assert response.output[-1].status == "incomplete"
     assert (await create_message(messages, is_streamed, max_tokens=2)).stop_reason == "max_tokens"
     message = await create_message(messages, is_streamed, stop_sequences=["Three", " Two"])
     assert (message.stop_reason, message.stop_sequence, message.content[-1].text) == ("stop_sequence", " Two", "One.")
@@ -279,3 +281,12 @@ async def test_complete_stream_ends_normally_without_its_record(model, gateway, 
         path = "/v1/responses" if body is RESPONSE else "/v1/messages"
         _, events = await post_body(gateway, path, body | {"stream": True})
     assert events[-1]["type"] in ("response.completed", "message_stop") and events[-1]["shardex"]["jobs"] is None
+
+
+async def test_nested_metadata_is_echoed_or_refused(gateway):
+    body, statuses = json.dumps(RESPONSE | {"max_output_tokens": 1, "metadata": {"a": "VALUE"}}), set()
+    for depth in range(sys.getrecursionlimit() - 120, sys.getrecursionlimit()):
+        content = body.replace('"VALUE"', "[" * depth + "]" * depth)
+        async with aiohttp.request("POST", gateway.url + "/v1/responses", data=content, headers=HEADERS) as response:
+            statuses.add(response.status)
+    assert statuses <= {200, 400} and 200 in statuses

@@ -4,8 +4,8 @@ from unittest import mock
 
 import pytest
 
-from shardex.cli.chat import _stream_reply
-from shardex.errors import NotFoundError, UnavailableError
+from shardex.cli.chat import _stream_reply, run_chat
+from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
 
 JOBS = [{"credit": 10, "state": "pending"}, {"credit": 20, "state": "voided"}]
 
@@ -62,3 +62,21 @@ async def test_stream_that_fails_midway_shows_its_cost(capsys, monkeypatch, erro
     with pytest.raises(UnavailableError, match=str(error or "before its last event")):
         await _stream_reply(client, {"model": "model"})
     assert capsys.readouterr() == ("Hi\n", f"[model: {expected}]\n")
+
+
+@pytest.mark.parametrize("finish_reason", ["stop", "length"])
+async def test_cut_reply_is_reported(capsys, finish_reason):
+    async def stream_events(*_):
+        choice = {"delta": {"content": "Hi"}, "finish_reason": finish_reason}
+        yield {"id": "id", "choices": [choice], "shardex": {"jobs": []}}
+
+    client = mock.Mock(stream_events=stream_events, get_json=mock.AsyncMock(return_value={"jobs": [], "fee": 0}))
+    await _stream_reply(client, {"model": "model"})
+    assert ("--max-tokens" in capsys.readouterr().err) == (finish_reason == "length")
+
+
+def test_undecodable_message_is_refused(monkeypatch):
+    monkeypatch.setattr("shardex.cli.chat.read_cluster_file", mock.Mock())
+    monkeypatch.setattr("sys.stdin", mock.Mock(encoding="utf-8"))
+    with pytest.raises(InvalidInputError, match="encoding=utf-8"):
+        run_chat(mock.Mock(), "caf\udce9")

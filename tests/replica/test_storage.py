@@ -249,7 +249,7 @@ async def test_new_evidence_file_makes_redundancy_unknown(tmp_path):
 
 
 async def test_large_evidence_survives_the_loss_of_each_disk_in_turn(plane, monkeypatch):
-    monkeypatch.setattr(evidence, "MAX_BLOB_SIZE_BYTES", 100)
+    monkeypatch.setattr(evidence, "MAX_STORED_SIZE_BYTES", 100)
     content = random.Random(0).randbytes(evidence.CHUNK_SIZE_BYTES + 1)
     await plane.start_replicas("ab")
     await evidence.convict_with_evidence(plane.replicas["a"], "0" * 64, "reason", content)

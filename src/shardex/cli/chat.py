@@ -11,7 +11,7 @@ import typer
 from shardex.cli.options import ApiKeyOption, ClusterOption, run_async
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.description import read_cluster_file
-from shardex.errors import NotFoundError, ShardexError, UnavailableError
+from shardex.errors import InvalidInputError, NotFoundError, ShardexError, UnavailableError
 from shardex.proxy.upstream import ResumingClient
 
 LOOKUP_TIMEOUT_S = 15.0
@@ -42,6 +42,8 @@ def run_chat(
     }
 
     async def send_message(content: str) -> None:
+        if re.search(r"[\ud800-\udfff]", content + (system or "")):  # Python's escapes of undecodable bytes.
+            raise InvalidInputError(f"the message or --system is not valid text in encoding={sys.stdin.encoding}")
         async with ResumingClient(
             description.api_urls, api_key or description.api_key, description.api_authority_pem
         ) as client:
@@ -62,6 +64,8 @@ def _read_line() -> str | None:
         return input("> " if sys.stdin.isatty() else "")
     except EOFError:
         return None
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"standard input is not valid text in encoding={error.encoding}") from None
 
 
 async def _find_default_model(client: ApiClient) -> str:
@@ -99,6 +103,8 @@ async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
             print_cost(await _describe_interrupted_cost(client, event["id"]))
         raise
     typer.echo()
+    if event["choices"][0].get("finish_reason") == "length":
+        typer.secho("[the reply was cut at --max-tokens, the context length or your credit]", dim=True, err=True)
     print_cost(await _describe_cost(client, event["id"], event["shardex"]))
     return "".join(texts)
 

@@ -9,6 +9,7 @@ import typer
 from msgspec.structs import replace
 
 from shardex.accounting.closed_accounts import open_closed_accounts
+from shardex.accounting.operations import MAX_GRANTED_CREDIT
 from shardex.accounting.transfers import transfer_credit
 from shardex.cli.options import (
     DAY_S,
@@ -62,7 +63,10 @@ def create_api_key(
     ] = False,
     valid_days: Annotated[float | None, typer.Option(min=0, max=36500, help="Default: no expiry.")] = None,
     max_credit: Annotated[
-        int | None, typer.Option(min=1, help="A spending cap, which is set aside from the account's credit now.")
+        int | None,
+        typer.Option(
+            min=1, max=MAX_GRANTED_CREDIT, help="A spending cap, which is set aside from the account's credit now."
+        ),
     ] = None,
 ) -> None:
     """Print a new API key. The co-op stores only its digest."""

@@ -12,11 +12,12 @@ from shardex.errors import NotFoundError, UnavailableError
 from shardex.files import sync_directory, write_atomically
 from shardex.node.runtime import Node
 from shardex.registry.holdings import Holdings
-from shardex.store.blob import MAX_BLOB_SIZE_BYTES
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress, Request
 from shardex.trust.identity import Role
 
+# Evidence is never deleted. Even that of 6,000 convictions must leave most of the store's quota of 8 GiB free.
+MAX_STORED_SIZE_BYTES = 256 << 10
 CHUNK_SIZE_BYTES = 1 << 20
 _DIRECTORY_NAME = "evidence"
 _CALL_TIMEOUT_S = 60.0
@@ -41,7 +42,7 @@ def create_evidence_directory(node: Node) -> Path:
 
 async def convict_with_evidence(node: Node, member_id: str, reason: str, content: bytes) -> None:
     """Return once the conviction and the evidence file `content` are durable."""
-    if len(content) <= MAX_BLOB_SIZE_BYTES:
+    if len(content) <= MAX_STORED_SIZE_BYTES:
         await node.registry.convict(member_id, reason, content)
         return
     directory = get_evidence_directory(node)

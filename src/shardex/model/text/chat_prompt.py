@@ -31,6 +31,8 @@ def render_chat_prompt(
         variables = {"enable_thinking": reasoning_effort != "none", "reasoning_effort": effort, **variables}
     if any(message["role"] == "system" for message in messages[1:]) and not _renders_later_system_message(tokenizer):
         messages = _rewrite_system_messages(messages)
+        if not _renders_adjacent_user_messages(tokenizer):
+            messages = _join_user_messages(messages)
     messages = _split_harmony_calls(messages) if reply_format.is_harmony else _order_tool_results(messages)
     text = tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
     if reasoning_effort != "none" or variables["enable_thinking"]:
@@ -64,6 +66,23 @@ def _renders_later_system_message(tokenizer: ModelTokenizer) -> bool:
     except InvalidInputError:
         return False
     return first["content"] in text and later["content"] in text
+
+
+@functools.cache
+def _renders_adjacent_user_messages(tokenizer: ModelTokenizer) -> bool:
+    try:
+        tokenizer.render_chat([_GREETING, _GREETING])
+    except InvalidInputError:
+        return False
+    return True
+
+
+def _join_user_messages(messages: Sequence[_Message]) -> list[_Message]:
+    result: list[_Message] = []
+    for is_user, group in itertools.groupby(messages, lambda message: message["role"] == "user"):
+        run = list(group)
+        result += [{**run[0], "content": "\n\n".join(map(_get_text, run))}] if is_user and run[1:] else run
+    return result
 
 
 def _rewrite_system_messages(messages: Sequence[_Message]) -> list[_Message]:

@@ -56,11 +56,11 @@ class BlockEncoder(ResponseEncoder):
         self._open_block = block
         return events
 
-    def _close_block(self, is_call_complete: bool = False) -> list[Event]:
+    def _close_block(self, is_call_complete: bool = False, is_truncated: bool = False) -> list[Event]:
         block, self._open_block = self._open_block, None
         if block is None:
             return []
-        block.is_complete = is_call_complete or block.kind is not DeltaKind.ARGUMENTS
+        block.is_complete = is_call_complete or not (is_truncated or block.kind is DeltaKind.ARGUMENTS)
         return self._list_stop_events(block)
 
     def _frame_events(self, events: list[Event]) -> bytes:

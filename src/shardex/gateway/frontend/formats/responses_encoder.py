@@ -41,8 +41,8 @@ class ResponsesEncoder(BlockEncoder):
         self._response.update(id=request_id, created_at=self.created_at_s)
 
     def finish_choice(self, index: int, output: Output, ending: Ending) -> bytes:
-        events = self._add_output(output) + self._close_block()
         output_token_count, is_truncated = self._output_token_counts[index], ending.reason == "length"
+        events = self._add_output(output) + self._close_block(is_truncated=is_truncated)
         response = {
             **self._response,
             "status": "incomplete" if is_truncated else "completed",

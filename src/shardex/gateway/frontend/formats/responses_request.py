@@ -2,6 +2,7 @@
 
 from typing import Annotated, Any, ClassVar, Literal
 
+import msgspec
 from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
@@ -188,11 +189,20 @@ def parse_responses_request(body: bytes) -> ResponsesParameters:
         "reasoning_effort": request.reasoning and request.reasoning.effort,
         "chat_template_kwargs": request.chat_template_kwargs,
         "echoed_fields": {
-            name: each if fields.get(name) is None else fields[name] for name, each in _ECHOED_DEFAULTS.items()
+            name: each if fields.get(name) is None else _encode_field(name, fields[name])
+            for name, each in _ECHOED_DEFAULTS.items()
         },
         "namespaced_names": namespaced_names,
     }
     return convert_body(chat_fields, ResponsesParameters)
+
+
+def _encode_field(name: str, value: object) -> msgspec.Raw:
+    """Encoded with the response, from a deeper stack, it could fail after the charge."""
+    try:
+        return msgspec.Raw(msgspec.json.encode(value))
+    except RecursionError:
+        raise InvalidInputError(f"`{name}` is nested too deeply") from None
 
 
 def _join_name(namespace: str | None, name: str) -> str:

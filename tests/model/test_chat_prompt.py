@@ -1,4 +1,4 @@
-"""With a template that prints no call ID, the model still sees each result at the index of its call."""
+"""Conversations that a chat template would misread or refuse as the client sent them."""
 
 import pytest
 
@@ -29,3 +29,13 @@ def create_turn(call_ids, result_ids):
 def test_results_follow_the_order_of_their_calls(call_ids, result_ids, expected):
     tokenizer = ModelTokenizer({"chat_template.jinja": TEMPLATE})
     assert render_chat_prompt(tokenizer, create_turn(call_ids, result_ids) * 2, {}) == expected * 2
+
+
+def test_later_system_message_joins_the_users_turn_if_roles_must_alternate():
+    template = (
+        b"{% for m in messages %}{% if (m.role == 'user') != loop.index is odd %}{{ raise_exception('roles') }}"
+        b"{% endif %}{{ m.content }}|{% endfor %}"
+    )
+    messages = [{"role": role, "content": role} for role in ("user", "assistant", "system", "user")]
+    prompt = render_chat_prompt(ModelTokenizer({"chat_template.jinja": template}), messages, {})
+    assert prompt == "user|assistant|system\n\nuser|"
