@@ -1,5 +1,6 @@
 """A near-tied expert flip never convicts, and any other deviation in routing does."""
 
+import contextlib
 from types import SimpleNamespace
 from unittest import mock
 
@@ -238,7 +239,9 @@ async def test_screen_of_a_prompt_with_many_ties_is_decided(model, is_lazy):
     )
     node, manifest = mock.Mock(identity=Identity.generate()), mock.Mock(content=model[0])
     behavior = mock.Mock(alter_screen=lambda _loaded, _request, output: garbage if is_lazy else output)
-    recomputer = Recomputer(node, behavior, {("manifest", 3): LoadedBlock(manifest, 3, block, layout)})
+    recomputer = Recomputer(
+        node, behavior, {("manifest", 3): LoadedBlock(manifest, 3, block, layout)}, contextlib.nullcontext
+    )
     screener = mock.Mock(member_id=node.identity.node_id)
     relay = mock.Mock(call_member=lambda _, request, *__: recomputer._run_screen(None, request))
     receipt = Receipt(b"", "", 3, "", POSITION_COUNT, PROMPT_LENGTH, job.sampling, b"", b"")

@@ -185,7 +185,7 @@ async def test_large_screen_goes_to_disk(model, blocks, connect_gateway, tmp_pat
     monkeypatch.setattr("shardex.gateway.scheduler.edges.PART_SIZE_BYTES", 100_000)
     (member, connection), identity, manifest = await connect_gateway(Role.MEMBER), Identity.generate(), model.manifest
     loaded_blocks = {(manifest.manifest_id, 0): LoadedBlock(manifest, 0, blocks[0], model.layout)}
-    Recomputer(mock.Mock(endpoint=member, identity=identity), Behavior(), loaded_blocks)
+    Recomputer(mock.Mock(endpoint=member, identity=identity), Behavior(), loaded_blocks, contextlib.nullcontext)
     job = JobInput(bytes([7, 0, 0, 0]) * 1100, 1100, Sampling())
     (expected_output,) = blocks[0].replay([job])
     screener = SimpleNamespace(member_id=identity.node_id)

@@ -1,8 +1,12 @@
+from unittest import mock
+
 import pytest
 
+from shardex.clock import get_monotonic_s
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT, Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.remnants import select_move
 
 NOW_S = 50.0
@@ -61,3 +65,15 @@ def test_stream_moves_to_the_most_similar_healthy_route(model):
     assert list(select_move(planner, lambda _: False, NOW_S).members) == routes[1].members
     routes[1].members[-1].slow_until_s = NOW_S + 1
     assert list(select_move(planner, lambda _: False, NOW_S).members) == routes[2].members
+
+
+@pytest.mark.parametrize("has_room", [False, True])
+def test_stream_leaves_for_another_scheduler_only_if_its_members_have_room(model, has_room):
+    planner = Planner(Deadlines())
+    (job,) = start_streams(planner, model.layout, "model", 1, get_monotonic_s() - NOW_S, 400)
+    start_streams(planner, model.layout, "other", MAX_IDLE_REQUEST_COUNT, get_monotonic_s())
+    planner.pressure, job.route.members[1].load.paused_count = 0.5, int(not has_room)
+    chains = mock.Mock(_jobs={mock.Mock(): job}, admission=mock.Mock(planner=planner))
+    chains._router.is_servable.return_value = False
+    Chains.move_remnant_stream(chains)
+    assert chains.watchdog.fail_attempt.called == has_room

@@ -6,22 +6,24 @@ from unittest import mock
 
 import pytest
 
+from shardex.chain.checks import RunScreen
 from shardex.chain.frames import create_frame
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import ExtendJob, FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier, seal_ticket
-from shardex.errors import InvalidInputError, OverloadedError, UnavailableError
+from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnavailableError
 from shardex.member import forwarding, runner
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
+from shardex.member.recomputation import Recomputer
 from shardex.member.worker import Worker
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 from shardex.node.config import NodeConfig
-from shardex.trust.identity import Role
+from shardex.trust.identity import Identity, Role
 
 SESSION_KEY = bytes(32)
 
@@ -203,3 +205,18 @@ async def test_block_above_the_members_own_limit_is_not_loaded(model):
     with pytest.raises(UnavailableError, match="max_memory_bytes"):
         async with Worker.reserve_block_memory(worker, mock.Mock(content=content), 0):
             pass
+
+
+async def test_screen_needs_memory_like_a_job(create_member):
+    member = create_member()
+    job_runner, identity = member.runner, Identity.generate()
+    recomputer = Recomputer(
+        mock.Mock(identity=identity), Behavior(), job_runner._blocks, job_runner.reserve_screen_memory
+    )
+    request = RunScreen(bytes(16), "model", 1, JobInput(member.row * 64, 64, Sampling()))
+    size_bytes = member.layout.compute_job_size(1, 64, 64).memory_bytes
+    job_runner.get_memory_limit_bytes = lambda: size_bytes
+    assert await recomputer._run_screen(None, request) and job_runner.reserved_bytes == 0
+    assert member.start_job(1, 2)
+    with pytest.raises(TooLargeError):
+        await recomputer._run_screen(None, request)

@@ -1,6 +1,8 @@
 """Whole jobs that a member computes from a given input: screens and probes."""
 
 import asyncio
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 
 from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import SCREEN_SALT, RunProbe, RunScreen
@@ -19,9 +21,14 @@ from shardex.trust.identity import Role
 
 MAX_QUEUED_REPLAY_COUNT = 16  # Screens arrive in batches, and a refused one may go to a colluder instead.
 
+MemoryReserver = Callable[[int], AbstractContextManager[object]]  # It takes a size in bytes.
+
 
 class Recomputer:
-    def __init__(self, node: Node, behavior: Behavior, blocks: dict[BlockKey, LoadedBlock]) -> None:
+    def __init__(
+        self, node: Node, behavior: Behavior, blocks: dict[BlockKey, LoadedBlock], reserve_memory: MemoryReserver
+    ) -> None:
+        self._reserve_memory = reserve_memory
         self._node = node
         self._behavior = behavior
         self._blocks = blocks
@@ -33,7 +40,7 @@ class Recomputer:
         loaded = self._get_block(request.manifest_id, request.block_index)
         if not is_job_admissible(loaded.manifest.content, loaded.block_index, request.job):  # Signing it would convict.
             raise InvalidInputError(f"the screen's input is inadmissible for block_index={loaded.block_index}")
-        trace, correct_rows = await self._replay_job(loaded, request.job)
+        trace, correct_rows = await self._replay_job(loaded, request.job, self._reserve_memory)
         rows = self._behavior.alter_screen(loaded, request, correct_rows)
         if rows is None:
             raise UnavailableError("the screen was withheld")
@@ -45,7 +52,7 @@ class Recomputer:
     async def _run_probe(self, _: Connection, request: RunProbe) -> bytes:
         loaded = self._get_block(request.manifest_id, request.block_index)
         job = create_probe_input(loaded.manifest.content, loaded.block_index, request.seed)
-        return b"".join(await self._replay_job(loaded, job))
+        return b"".join(await self._replay_job(loaded, job, nullcontext))
 
     def _get_block(self, manifest_id: str, block_index: int) -> LoadedBlock:
         loaded = self._blocks.get((manifest_id, block_index))
@@ -54,11 +61,16 @@ class Recomputer:
         self._node.trust.require(loaded.manifest)
         return loaded
 
-    async def _replay_job(self, loaded: LoadedBlock, job: JobInput) -> tuple[bytes, bytes]:
+    async def _replay_job(
+        self, loaded: LoadedBlock, job: JobInput, reserve_memory: MemoryReserver
+    ) -> tuple[bytes, bytes]:
         manifest, block_index, block, layout = loaded
         token_count = len(job.payload) // layout.row_sizes_bytes[block_index]
+        size_bytes = layout.compute_job_size(block_index, token_count, token_count).memory_bytes
         if token_count * layout.parameter_counts[block_index] <= MAX_INLINE_COST:
-            return block.replay_with_trace(job)
+            with reserve_memory(size_bytes):
+                return block.replay_with_trace(job)
         async with self._thread_limiter.hold_slot():
             self._node.trust.require(manifest)
-            return await asyncio.to_thread(block.replay_with_trace, job)
+            with reserve_memory(size_bytes):
+                return await asyncio.to_thread(block.replay_with_trace, job)

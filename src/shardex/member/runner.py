@@ -10,6 +10,7 @@ import collections
 import contextlib
 import logging
 import operator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from shardex.chain.frames import Frame, check_columns, has_whole_rows, list_steps
@@ -36,6 +37,7 @@ from shardex.errors import (
     LeaseExpiredError,
     OverloadedError,
     ShardexError,
+    TooLargeError,
     UnavailableError,
     VerificationError,
 )
@@ -285,6 +287,19 @@ class JobRunner:
 
     def get_memory_limit_bytes(self) -> int:
         return self._node.config.get_job_memory_limit_bytes(self.weight_bytes)
+
+    @contextlib.contextmanager
+    def reserve_screen_memory(self, size_bytes: int) -> Iterator[None]:
+        """Raise TooLargeError if the running jobs leave too little, so that the gateway asks a replica instead."""
+        try:
+            self._make_room(size_bytes, 0)
+        except OverloadedError as error:
+            raise TooLargeError(str(error)) from None
+        self.reserved_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self.reserved_bytes -= size_bytes
 
     def _check_route(self, ticket: Ticket, gateway_id: str, sender: Connection, index: int) -> None:
         sender_id = sender.peer_id

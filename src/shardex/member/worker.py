@@ -66,7 +66,7 @@ class Worker:
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
         self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links, self._spool)
         EvidenceServer(node, behavior, self._spool, self._sessions)
-        Recomputer(node, behavior, self._blocks)
+        Recomputer(node, behavior, self._blocks, self._runner.reserve_screen_memory)
         node.endpoint.on_message(OpenSession, self._open_session, Role.GATEWAY)
         node.endpoint.on_message(ExpireJobs, self._expire_jobs, Role.GATEWAY)
         node.endpoint.on_request(Ping, self._answer_ping, Role.GATEWAY)
