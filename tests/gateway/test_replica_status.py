@@ -117,7 +117,7 @@ async def test_member_gets_no_job_while_its_conviction_is_computed(
 
 async def test_request_whose_check_fits_on_no_holder_is_refused(model, start_replicas):
     plane = await start_replicas(1, estimate_largest_check_bytes(model, 1000))
-    growth = Growth(mock.Mock(), mock.Mock(is_oversized=lambda *_: False), plane.judges.status)
+    growth = Growth(mock.Mock(), mock.Mock(is_oversized=lambda *_: False), plane.judges.status, mock.Mock())
     growth.require_capacity(model, 901, 100)
     with pytest.raises(OversizedRequestError, match=r"what any replica with block_index=. can check"):
         growth.require_capacity(model, 901, 101)
