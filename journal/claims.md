@@ -1,6 +1,6 @@
 # Audits with one scheduler per member
 
-**Partly superseded** by [control-plane-at-scale](control-plane-at-scale.md).
+**Partly superseded** by [control-plane-at-scale](control-plane-at-scale.md) and [window-reserve](window-reserve.md).
 
 ## The problem
 

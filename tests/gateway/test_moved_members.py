@@ -3,6 +3,7 @@
 import asyncio
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, RENEWAL_JOB_COUNT, Claim
@@ -200,9 +201,33 @@ async def test_reserve_is_not_used_while_the_previous_scheduler_may_start_jobs(h
 
 @simulate
 async def test_scheduler_that_cannot_read_the_claims_stays_within_the_window(harness, gateway):
-    await asyncio.sleep(HANDOVER_DELAY_S)
-    with mock.patch.object(gateway.auditor._claims._rows._table, "refresh", asyncio.Event().wait):
-        assert 0 < await count_awaited_jobs(gateway, 20) <= MAX_LAG_JOB_COUNT
+    successor, frontend = [await harness.start_gateway(each) for each in ("successor", "frontend")]
+    request, harness.verdict_delay_s = await gateway.open_request(), 1000
+    gateway.kill()
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    with mock.patch.object(successor.auditor._claims._rows._table, "refresh", asyncio.Event().wait):
+        await request.close_stream(frontend, 30, 25, "b")
+        assert 0 < await count_awaited_jobs(successor, 20) <= MAX_LAG_JOB_COUNT
+    assert await harness.count_held_checks() == [0, 1, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="window-bound-exceeded: the check limits no window")
+@simulate
+async def test_check_that_awaits_an_absent_gateway_limits_its_member(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.withhold_edge(0)
+    await crash_before_verdict(harness, gateway, "a")
+    await asyncio.sleep(30)
+    if await harness.count_held_checks() != [1, 0, 0, 0]:
+        pytest.fail("the check is not open")
+    window, job_count = adopter.members[0].lag, 0
+    while window.has_room() and job_count <= MAX_LAG_JOB_COUNT:
+        window.start_job()
+        window.end_job(None, 10)
+        job_count += 1
+        await asyncio.sleep(0.05)
+    assert job_count <= MAX_LAG_JOB_COUNT
 
 
 @simulate
