@@ -98,7 +98,7 @@ class Settler:
 
     async def settle_when_due(self) -> None:
         """Apply the new batches, convictions and refunds, if this settler leads or should."""
-        self._record_clock_step()
+        self._sum_clock_steps_s()  # A settler that does not lead must date its steps too.
         await self._run_rounds()
         if self._state is not None:
             await self._standings.write_standings(self._get_checkpoint_conditions())
@@ -163,23 +163,20 @@ class Settler:
         checked_until_s = min([applied_until_s, *(head.written_at_s for head in heads)])
         hashes = {each for head in heads for each in head.provisional_member_hashes}
         unchecked_ids = {each for each in (state.members if hashes else ()) if layout.hash_account_id(each) in hashes}
-        aged_until_s = min(now_s, self._get_unstepped_time_s()) if get_monotonic_s() >= self._aging_resumes_at_s else 0
+        aged_until_s = now_s - self._sum_clock_steps_s() if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
         state.settle_members(aged_until_s, held_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
         if not has_backlog:
             self._pools.update_table(state, snapshot)
         await self._write_checkpoint(state, transaction, layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int))
         return has_backlog
 
-    def _get_unstepped_time_s(self) -> float:
-        """Return the Unix time without the clock's forward steps, for as long as a job from before one may be young."""
-        self._record_clock_step()
-        return time.time() - sum(step_s for _, step_s in self._recent_steps)
-
-    def _record_clock_step(self) -> None:
+    def _sum_clock_steps_s(self) -> float:
+        """Return the clock's forward steps, for as long as a job from before each may be too young to settle."""
         now_s = get_monotonic_s()
         self._recent_steps = [each for each in self._recent_steps if each[0] > now_s - SETTLEMENT_AGE_S]
         if (step_s := self._clock_steps.measure_step_s()) > 0:
             self._recent_steps.append((now_s, step_s))
+        return sum(step_s for _, step_s in self._recent_steps)
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
