@@ -441,7 +441,7 @@ class World:
                     model, request, token_ids, members, failure_count, handle_token
                 )
                 await attempt.ended
-                self.chains.close_attempt(attempt, request, token_ids)
+                self.chains.close_attempt(attempt)
                 members, failure_count = attempt.members, 0 if attempt.committed_count else failure_count + 1
         finally:
             self.admission.release_request(request)

@@ -263,12 +263,18 @@ async def test_writer_that_wakes_after_its_seals_expired_writes_no_earlier_reque
 
 
 @pytest.mark.parametrize(
-    ("is_connected", "lookup_s", "duration_s", "expected_counts"),
-    [(True, 0.01, 40, [0]), (True, 0.01, 55, range(100, 200)), (False, 0.01, 6, [100]), (False, 1.0, 40, range(2, 6))],
-    ids=["confirmation is awaited", "confirmation is lost", "fast store", "slow store"],
+    ("is_connected", "lookup_s", "duration_s", "expected_counts", "latency_s"),
+    [
+        pytest.param(True, 0.01, 40, [0], 0, id="confirmation is awaited"),
+        pytest.param(True, 0.01, 55, range(100, 200), 0, id="confirmation is lost"),
+        pytest.param(False, 0.01, 6, [100], 0, id="fast store"),
+        pytest.param(False, 1.0, 40, range(2, 6), 0, id="slow store"),
+        pytest.param(False, 1.0, 70, range(100, 110), 0, id="slow store for a minute"),
+        pytest.param(False, 0.4, 20, range(100, 400), 0.04, id="distant store"),
+    ],
 )
 def test_closes_of_a_running_scheduler_search_its_log_only_as_far_as_the_store_has_room(
-    tmp_path, monkeypatch, is_connected, lookup_s, duration_s, expected_counts
+    tmp_path, monkeypatch, is_connected, lookup_s, duration_s, expected_counts, latency_s
 ):
     request_ids = []
 
@@ -280,6 +286,8 @@ def test_closes_of_a_running_scheduler_search_its_log_only_as_far_as_the_store_h
         scheduler, frontend = await cooperative.start_gateway("scheduler"), await cooperative.start_gateway("frontend")
         await grant_credit(cooperative.store, "requester", 1000)
         await scheduler.commit_request([create_job("member", 1)])
+        if latency_s:
+            frontend.store.latency_range_s = latency_s, latency_s
         history = mock.Mock(find_unclosed_request=find_unclosed_request)
         closer = closes.Closes(frontend.store, frontend.writer, history)
         tasks, process_id = [asyncio.create_task(closer.run())], scheduler.writer.process_id

@@ -6,6 +6,7 @@ import contextlib
 import datetime
 import ipaddress
 import itertools
+import math
 import socket
 import tempfile
 import time
@@ -54,6 +55,7 @@ MEMBER_ID = "ab" * 32
 API_KEYS = {"alice": "alice-key", "bob": "bob-key", "admin": "admin-key"}
 AUTHORITY = Authority.generate()
 API_AUTHORITY = ApiAuthority(AUTHORITY.identity)
+REQUEST_NUMBERS = itertools.count()  # Of all engines.
 BLOCK = object()  # A script step that waits until the engine's `unblocked` is set.
 DISCARD = object()  # A script step that discards the tokens so far.
 
@@ -76,11 +78,11 @@ class ScriptedEngine:
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0, process_id=b"")
+        self.writer.get_unconfirmed_time_s, self.writer.confirm_charge = lambda: math.inf, lambda _: None
         self.auditor = SimpleNamespace(replica_prober=SimpleNamespace(unresponsive_ids=set(), responses={}))
         self.auditor.judges = SimpleNamespace(
             status=SimpleNamespace(can_check=lambda _: True, find_oversized_check=lambda *_: None)
         )
-        self._request_numbers = itertools.count()
 
     def is_servable(self, manifest_id: str) -> bool:
         return self.has_chain
@@ -98,7 +100,7 @@ class ScriptedEngine:
         """Only the streams of other schedulers outlast a test's drain."""
 
     def create_request_id(self) -> str:
-        return f"request-{next(self._request_numbers)}"
+        return f"request-{next(REQUEST_NUMBERS)}"
 
     async def close_stream(self, checkpoint: object) -> None:
         self.checkpoints.append(checkpoint)
@@ -106,6 +108,8 @@ class ScriptedEngine:
 
     async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         self.requests.append(request)
+        if request.confirm_owner:
+            await request.confirm_owner()
         request.on_started()
         token_count = 0
         try:

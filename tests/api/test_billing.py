@@ -6,7 +6,6 @@ import itertools
 import json
 import socket
 import ssl
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -92,7 +91,6 @@ class Exchange:
     def create_engine(self, node):
         self.config = node.config  # Of the gateway that the client connects to.
         self.trust = node.trust
-        node = SimpleNamespace(**vars(node), store=node.registry.store)
         with (
             mock.patch("shardex.gateway.scheduler.engine.Chains"),
             mock.patch("shardex.gateway.scheduler.engine.Auditor"),
@@ -101,7 +99,7 @@ class Exchange:
         engine.is_changing_owner = lambda _: False
         engine.chains.prefixes.find_prefix.return_value = None
         engine.chains.plan_route.return_value = None
-        engine.chains.growth = Growth(node, engine.directory, engine.auditor.judges.status)
+        engine.chains.growth = Growth(node, engine.directory, engine.auditor.judges.status, engine.admission)
         plan_first_step = engine.chains.growth.plan_first_step  # It may refuse the request.
         engine.chains.growth.plan_first_step = lambda model, request, is_buffered: max(
             plan_first_step(model, request, is_buffered), request.max_tokens
@@ -521,6 +519,29 @@ async def test_stream_is_recorded_once_per_interval(monkeypatch, exchange, regis
     await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
     attempt.emit_tokens(9)
     await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
+
+
+@pytest.mark.parametrize("is_remote", [False])
+async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.scheduler.running.policy.MIN_LOCAL_RECORD_INTERVAL_S", 0.05)
+    reader, attempt = create_reader(registry.store, registry, endpoint=None), await exchange.start_stream()
+
+    async def is_recorded():
+        return (await reader.get_balance(MEMBER_ID)).pending_credit == attempt.committed_count
+
+    await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
+    attempt.emit_tokens(9)
+    await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
+)
+@pytest.mark.parametrize("is_remote", [False])
+async def test_crash_would_leave_no_sent_token_unpaid(exchange, registry):
+    exchange.engine.chains.admission.running_count = 1000
+    await exchange.start_stream()
+    assert (await create_reader(registry.store, registry, endpoint=None).get_balance(MEMBER_ID)).pending_credit == 1
 
 
 async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchange):

@@ -10,9 +10,11 @@ from unittest import mock
 import aiohttp
 import pytest
 
+from shardex.accounting.owners import Owners
 from shardex.errors import NoRouteError, RevokedError, UnavailableError
 from shardex.gateway.frontend.connections import read_acknowledgement_age_s
 from shardex.gateway.frontend.continuation import ContinuedChoice
+from shardex.ledger.ownership import Part, add_part, create_ownership
 from shardex.proxy.events import EventJoiner
 from tests.api.chat_templates import ECHO_TOOL
 from tests.api.harness import (
@@ -234,7 +236,14 @@ async def test_hold_of_an_earlier_part_is_not_attached_to(gateways, session):
     scheduler, first, second = gateways
     scheduler.engine.scripts = [[501, BLOCK, 502]]
     async with start_stream(session, first) as (_, joiner):
-        joiner.add_bytes(b"id: 0:2.lostnode\n\n")  # The token of a continuation.
+        (stream,) = first.api._links.get_link(scheduler.node.node_id).streams.values()
+        key, request_id = stream.choice.hold, stream.choice.request_id
+        await Owners(scheduler.node.registry.store).update_ownership(
+            key.hold_id,
+            key.request_digest,
+            create_ownership(request_id, key.owner_id),
+            lambda each: add_part(each, Part("continuation", "lostnode", 1, key.owner_id), 2),
+        )
         async with post_request(session, second, "/v1/completions", COMPLETION, joiner) as refusal:
             assert refusal.status == 404 and not scheduler.api._scheduler._holds.attached_count
 
@@ -250,8 +259,7 @@ async def test_held_stream_is_continued_only_for_a_client_that_acknowledges(monk
         if is_cut_off:
             monkeypatch.setattr("shardex.gateway.frontend.connections.read_acknowledgement_age_s", lambda _: 60.0)
         (await wait_for_link(first, scheduler))._channel.close()
-        prefix = scheduler.node.node_id[:8].encode()
-        assert await response.content.readany() == b"id: 0:1.%b.%b\n\n" % (prefix, prefix)
+        assert await response.content.readany() == b": keep-alive\n\n"
         await (asyncio.sleep(0.5) if is_cut_off else wait_until(lambda: len(scheduler.engine.requests) > 1))
         assert len(scheduler.engine.requests) == 2 - is_cut_off
 
@@ -301,6 +309,7 @@ async def test_call_of_a_member_that_was_convicted_during_the_hold_is_not_replay
         {"Last-Event-ID": "0:1.ab"},
         {"Shardex-Hold": "short"},
         {"Shardex-Hold": "a" * 16, "Last-Event-ID": "1:1.ab"},
+        {"Shardex-Hold": "a" * 16, "Last-Event-ID": "0:1.ab"},
         {"Shardex-Hold": "a" * 16, "Last-Event-ID": "0:end.1.0.0"},
         {"Shardex-Hold": "a" * 16, "Last-Event-ID": 'r:a"b.1'},
     ],

@@ -54,7 +54,7 @@ async def test_stream_does_not_run_at_two_schedulers_whose_tokens_would_both_be_
         resources.enter_context(drop_messages(link._channel))
         resources.enter_context(mock.patch.object(link, "is_reachable", lambda: False))
         with mock.patch("shardex.gateway.frontend.scheduler_links.MAX_AGE_PER_SILENT_HEARTBEAT_S", 60):
-            await wait_until(lambda: successor.engine.requests, 10)
+            await wait_until(lambda: not successor.engine.scripts, 10)
         joiner.add_bytes(response.content.read_nowait())
         if is_continuation_silent:
             with mock.patch.object(other_link, "is_answering", lambda: False):

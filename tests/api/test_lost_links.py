@@ -166,6 +166,7 @@ async def closer(monkeypatch, exchange, registry):
     exchange.frontend.engine.close_stream = lambda checkpoint: closer.close_stream(
         model(checkpoint.manifest), checkpoint
     )
+    exchange.frontend.engine.writer.confirm_charge = writer.confirm_charge
     exchange.engine.auditor.draw_jobs = lambda attempt, *_: [Disposition.UNDRAWN] * len(attempt.ticket.member_ids)
     await writer.start()
     running = asyncio.create_task(run_together(writer.run(), closes.run()))

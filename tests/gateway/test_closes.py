@@ -3,17 +3,21 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from shardex.accounting import layout
 from shardex.accounting.closes import CLOSE_TIMEOUT_S, LOOKUP_INTERVAL_S
 from shardex.accounting.seals import SealedRequestError
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
+from shardex.gateway.streams.messages import HoldKey
+from shardex.ledger import ownership
 from shardex.ledger.records import Outcome
 from shardex.registry.suspensions import SUSPENSION_DURATION_S
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
 
 LAST_EDGE_INDEX = len(MEMBER_IDS)
+HOLD_KEY = HoldKey(b"hold", b"digest", 0, b"earlier")
 
 
 async def start_stream(harness, gateway, drawn_ids=()):
@@ -60,59 +64,66 @@ async def test_stream_without_a_record_is_closed_after_a_restart(harness, gatewa
     assert await list_credits(harness, request) == [2] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-front-ends-close: the earlier one's 15 are paid")
-@simulate
-async def test_stream_that_two_front_ends_close_is_paid_up_to_the_later_checkpoint(harness, gateway):
-    later_frontend = await harness.start_gateway("later")
-    earlier_frontend, request = await start_stream(harness, gateway)
-    gateway.kill()
-    await request.close_stream(earlier_frontend, 15, 15)
-    await request.close_stream(later_frontend, 30, 25)
-    assert await list_credits(harness, request) == [25] * 4
+async def attach_frontend(frontend, request):
+    """Record that the client has resumed at `frontend`, and return that one's key of the hold."""
+    key = replace(HOLD_KEY, owner_id=b"later")
+    await frontend.closer._closes.owners.update_ownership(
+        key.hold_id,
+        key.request_digest,
+        ownership.create_ownership(request.request_id, HOLD_KEY.owner_id),
+        lambda each: ownership.attach_frontend(each, request.request_id, key.owner_id, True),
+    )
+    return key
 
 
 @simulate
-async def test_front_end_that_its_scheduler_outlived_lets_the_next_one_close(harness, gateway):
-    later_frontend = await harness.start_gateway("later")
-    earlier_frontend, request = await start_stream(harness, gateway)
-    earlier_close = asyncio.create_task(request.close_stream(earlier_frontend, 15, 15, is_held=True))
-    await asyncio.sleep(3)
+async def test_stream_that_two_front_ends_close_is_paid_up_to_the_larger_count(harness, gateway):
+    earlier_frontend, later_frontend = await harness.start_gateway("frontend"), await harness.start_gateway("later")
+    cases = [(delay_s, *counts) for delay_s in (0, 8, 100) for counts in ((15, 25), (25, 15))]
+    requests = [await gateway.open_request() for _ in cases]
+    await harness.register_gateways()
+    for request in requests:
+        await request.commit_record(10, (), is_running=True)
     gateway.kill()
-    await asyncio.sleep(6)  # Its log is adopted meanwhile.
-    record = await request.close_stream(later_frontend, 30, 25, is_held=True)
-    async with asyncio.timeout(2 * LOOKUP_INTERVAL_S):
-        assert (await earlier_close).jobs == record.jobs
-    assert await list_credits(harness, request) == [25] * 4
+
+    async def close_twice(request, delay_s, earlier_count, later_count):
+        later_key = await attach_frontend(later_frontend, request)
+        closing = request.close_stream(earlier_frontend, earlier_count, earlier_count, hold=HOLD_KEY)
+        earlier_close = asyncio.create_task(closing)
+        await asyncio.sleep(delay_s)
+        record = await request.close_stream(later_frontend, 30, later_count, hold=later_key)
+        async with asyncio.timeout(2 * LOOKUP_INTERVAL_S):
+            assert (await earlier_close).jobs == record.jobs
+        assert [job.credit for job in record.jobs] == [25] * 4
+
+    await asyncio.gather(*(close_twice(request, *case) for request, case in zip(requests, cases, strict=True)))
+    assert (await harness.cooperative.reader.get_balance("requester")).spent_credit == len(cases) * 4 * 25
 
 
 @simulate
-async def test_front_end_that_its_client_has_left_lets_the_next_one_close(harness, gateway):
-    later_frontend = await harness.start_gateway("later")
-    earlier_frontend, request = await start_stream(harness, gateway)
+async def test_earlier_front_end_closes_a_stream_whose_owner_is_lost_too(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    await attach_frontend(frontend, request)
     gateway.kill()
-    closing = request.close_stream(earlier_frontend, 15, 15, is_held=True, has_lost_client=True)
-    earlier_close = asyncio.create_task(closing)
-    await asyncio.sleep(8)  # The log is adopted meanwhile.
-    await request.close_stream(later_frontend, 30, 25, is_held=True)
-    await earlier_close
-    assert await list_credits(harness, request) == [25] * 4
+    await request.close_stream(frontend, 15, 15, hold=HOLD_KEY)
+    assert await list_credits(harness, request) == [15] * 4
 
 
 @simulate
 async def test_front_end_lets_the_next_one_close_after_a_second_loss_of_the_scheduler(harness, gateway):
     later_frontend = await harness.start_gateway("later")
     earlier_frontend, request = await start_stream(harness, gateway)
+    later_key = await attach_frontend(later_frontend, request)
     gateway.store.is_partitioned = True
     await asyncio.sleep(8)  # The log is adopted meanwhile.
-    closing = request.close_stream(earlier_frontend, 15, 15, is_held=True, has_lost_client=True)
-    earlier_close = asyncio.create_task(closing)
-    await asyncio.sleep(1)
-    gateway.store.is_partitioned = False  # It claims its log again within HANDOVER_DELAY_S.
+    earlier_close = asyncio.create_task(request.close_stream(earlier_frontend, 15, 15, hold=HOLD_KEY))
+    await asyncio.sleep(100)
+    gateway.store.is_partitioned = False  # It claims its log again.
     await asyncio.sleep(20)
     assert not earlier_close.done()
     gateway.kill()
-    await asyncio.sleep(8)
-    await request.close_stream(later_frontend, 30, 25, is_held=True)
+    await asyncio.sleep(60)
+    await request.close_stream(later_frontend, 30, 25, hold=later_key)
     await earlier_close
     assert await list_credits(harness, request) == [25] * 4
 

@@ -26,7 +26,7 @@ async def test_retry_delay_doubles_only_while_the_model_is_full(monkeypatch, err
     interruption = mock.Mock(StreamInterruptedError, record=None, is_complete=False)
     with pytest.raises(UnavailableError, match="no scheduler has continued the stream"):
         await ContinuedChoice(
-            mock.Mock(request_id="", continuation=None, part_records=[], earlier_record=None),
+            mock.Mock(request_id="", continuation=None, part_records=[], list_part_records=list),
             sink,
             dispatch,
             lambda: None,

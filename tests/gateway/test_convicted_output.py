@@ -25,7 +25,13 @@ class ConvictedChain:
         chains.admission.get_reservation.return_value = job
         chains.admission.wait_for_recomputation = mock.AsyncMock()
         chains.resumption.get_predecessors = lambda attempt: attempt.predecessors if is_resumed else ()
-        sink = mock.Mock(is_buffered=not released_count, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
+        sink = mock.Mock(
+            is_local=False,
+            is_buffered=not released_count,
+            is_ready=is_ready,
+            sent_count=0,
+            watch_sent_count=lambda: None,
+        )
         sink.end_output, sink.update_progress = mock.AsyncMock(), mock.AsyncMock()
         sink.add_token, sink.released_count = lambda token_id, _: self.output_ids.append(token_id), released_count
         sink.discard_tokens = lambda kept_count: self.output_ids.__delitem__(slice(kept_count, None))

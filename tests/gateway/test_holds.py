@@ -8,8 +8,9 @@ import random
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from shardex.errors import LeaseExpiredError, OverloadedError, ShardexError
+from shardex.errors import LeaseExpiredError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.event_ids import LAST_EVENT_ID_HEADER, NO_EVENT_ID, ChoiceCursor, ResponseCursor
 from shardex.gateway.frontend.scheduler_links import SUSPECT_HEARTBEAT_COUNT, SchedulerLink
@@ -23,12 +24,14 @@ from shardex.gateway.streams import messages
 from shardex.gateway.streams.local import connect_in_memory
 from shardex.model.job import Sampling
 from shardex.proxy.events import EventJoiner
+from tests.accounting.simulation import MemoryStore, StoreClient
 from tests.gateway.test_token_streams import MANIFEST, Endpoint, History, Output, Simulation, SlowStream
 from tests.virtual_time import run_in_virtual_time
 
 CLIENT_COUNT = 40
 FRONTEND_COUNT = 3
 SEEDS = range(10)
+MISSING_PART = messages.HeldPart(0, "", "", 0, 0, 1, None)
 
 
 class EventOutput(Output):
@@ -57,7 +60,7 @@ class Frontend:
         trust = mock.Mock(require=lambda _: None, is_convicted=lambda _: False)
         self.name, self.is_killed, self.requests = name, False, []
         self.link = SchedulerLink(trust, self, False, lambda: 0.02)
-        self._simulation = simulation
+        self._simulation, self.confirm_charge = simulation, simulation.confirm_charge
         self.is_up, self.generator, self.tasks = asyncio.Event(), simulation.generator, simulation.tasks  # Of its link.
         self.is_up.set()
 
@@ -162,7 +165,10 @@ class HoldSimulation(Simulation):
     async def _serve_request(self, frontend, index, cursor, joiner, connection):
         """Return whether the response has ended normally."""
         history, link = self.histories[index], frontend.link
-        key, is_attaching = messages.HoldKey(b"%d" % index, b"digest", 0), bool(history.attach_count)
+        key, is_attaching = (
+            messages.HoldKey(b"%d" % index, b"digest", 0, b"%d" % history.attach_count),
+            bool(history.attach_count),
+        )
         history.attach_count += 1
 
         def receive(received):
@@ -179,7 +185,9 @@ class HoldSimulation(Simulation):
         sink = ChoiceSink(lambda: EventOutput(history.stop_count), stream, is_ready, lambda: None, lambda: None)
         sink.cursor = stream and ChoiceCursor(cursor, 0)
         choice = Choice("account", MANIFEST, [index], history.max_tokens, Sampling(), hold=key)
-        channel, choice.is_attaching = link._channel, is_attaching
+        channel, found_holds = link._channel, self.server._holds.find_holds(key.hold_id, key.request_digest)
+        if is_attaching:
+            choice.held_part = found_holds[0].describe_part() if found_holds else MISSING_PART
         try:
             await link.generate(choice, sink, [], lambda *_: None)
         except ShardexError:
@@ -255,9 +263,11 @@ def start_scheduler():
     """Yield a server whose generations never end, a function that opens a stream, and the messages that it sent."""
     node = mock.Mock(node_id="gateway", **{"trust.is_service_revoked": lambda _: False})
     node.registry.get_manifest.return_value = MANIFEST
+    node.registry.store = StoreClient(MemoryStore(), random.Random(0))
     engine = mock.Mock(
         generate=mock.Mock(side_effect=lambda *_: asyncio.Event().wait()), is_changing_owner=lambda _: False
     )
+    engine.create_request_id = map(str, itertools.count()).__next__
     server, received, stream_ids = StreamServer(node, engine), [], itertools.count()
     server.get_recovery_s, server._is_within_share = lambda: 0, lambda *_: False
     channel = connect_in_memory("gateway", lambda _, message: received.append(message), server.handle_message)
@@ -275,6 +285,13 @@ def start_scheduler():
     server._sweeper.cancel()
 
 
+async def attach_frontend(server, channel, stream_id, key):
+    (hold,) = server._holds.find_holds(key.hold_id, key.request_digest)
+    part, key = hold.describe_part(), replace(key, owner_id=b"%d" % stream_id)
+    server.handle_message(channel, messages.AttachStream(stream_id, key, part.request_id, part.attachment_count))
+    await asyncio.sleep(0.5)
+
+
 def is_held(server, key):
     return bool(server._holds.find_holds(key.hold_id, key.request_digest))
 
@@ -288,7 +305,7 @@ async def test_record_waits_for_a_fenced_front_end_only_if_that_may_have_written
         for token_id in range(5):
             sink.add_token(token_id)
         second = mock.Mock(peer_id="second", is_closed=False)
-        server.handle_message(second, messages.AttachStream(7, key))
+        await attach_frontend(server, second, 7, key)
         server.handle_message(second, messages.CloseStream(7, 5 if is_delivered else 1, is_delivered, True))
         server.handle_message(second, messages.ReleaseHolds(key.hold_id))
         assert sink.is_sent.done() == is_delivered
@@ -296,20 +313,26 @@ async def test_record_waits_for_a_fenced_front_end_only_if_that_may_have_written
         assert sink.is_sent.done() and sink.sent_count == (5 if is_delivered else 4)
 
 
-@pytest.mark.parametrize(("paid_count", "is_replaced"), [(0, False), (2, False), (3, True)])
+@pytest.mark.parametrize(
+    ("paid_count", "owner_id", "is_replaced"), [(0, b"", False), (3, b"other", False), (3, b"", True)]
+)
 @run_in_virtual_time
-async def test_stream_that_lacks_sent_tokens_does_not_replace_their_hold(paid_count, is_replaced):
+async def test_only_a_continuation_by_its_owner_replaces_a_hold(paid_count, owner_id, is_replaced):
     with start_scheduler() as (server, open_stream, _):
         key = await open_stream(is_detached=False)
         (first,), sink = server._frontends, server._engine.generate.call_args.args[1]
         for token_id in range(5):
             sink.add_token(token_id)
         server.handle_message(first, messages.CloseStream(0, 3, False, True))
-        continuation = Continuation("request", list(range(paid_count)), paid_count, 0, []) if paid_count else None
+        await attach_frontend(server, mock.Mock(peer_id="second", is_closed=False), 6, key)
+        continuation = Continuation("0", list(range(paid_count)), paid_count, 0, []) if paid_count else None
         fields = "alice", "model", [5], 9, Sampling(), False, False, False, [], None, [], continuation
-        server.handle_message(mock.Mock(peer_id="woken", is_closed=False), messages.OpenStream(7, *fields, hold=key))
-        (hold,) = server._holds.find_holds(key.hold_id, key.request_digest).values()
-        assert (hold.sink is not sink) == is_replaced
+        opening = messages.OpenStream(7, *fields, hold=replace(key, owner_id=owner_id or b"6", opening_count=1))
+        server.handle_message(mock.Mock(peer_id="woken", is_closed=False), opening)
+        if confirm_owner := server._engine.generate.call_args.args[0].confirm_owner:
+            with contextlib.nullcontext() if is_replaced else pytest.raises(UnavailableError):
+                await confirm_owner()
+        assert all(each.sink is not sink for each in server._holds.find_holds(key.hold_id, b"")) == is_replaced
 
 
 @run_in_virtual_time
@@ -355,7 +378,7 @@ async def test_hold_does_not_expire_while_the_lease_has():
 
 @pytest.mark.parametrize("is_closed", [False, True])
 @run_in_virtual_time
-async def test_failed_stream_keeps_its_paid_tokens_for_one_front_end_unless_a_lost_one_may_pay_more(is_closed):
+async def test_failed_stream_replays_exactly_its_paid_tokens_once_they_are_counted(is_closed):
     with start_scheduler() as (server, open_stream, _):
         key = await open_stream(is_detached=False)
         (first,), sink = server._frontends, server._engine.generate.call_args.args[1]
@@ -366,19 +389,18 @@ async def test_failed_stream_keeps_its_paid_tokens_for_one_front_end_unless_a_lo
             sink.add_token(token_id)
         server.handle_message(first, messages.AcknowledgeTokens([0], [3], [3], [3]))
         sink.abort(LeaseExpiredError("no lease"))
-        server.handle_message(second := mock.Mock(peer_id="second", is_closed=False), messages.AttachStream(7, key))
+        await attach_frontend(server, second := mock.Mock(peer_id="second", is_closed=False), 7, key)
         assert is_held(server, key) and second.send.call_args.args == (messages.FenceStream(7),)
         if is_closed:
             server.handle_message(first, messages.CloseStream(0, 3, False, True))
         else:
             server._expire_streams(server._frontends[first], "the front end was silent")
         await asyncio.sleep(0.001)
-        assert is_held(server, key) == is_closed and not server.open_count
-        if is_closed:
-            server.handle_message(second, messages.AttachStream(8, key))
-            (attached,) = second.send.call_args.args
-            assert attached.continuation.token_ids == [1, 2, 3] and attached.continuation.paid_count == 3
-            assert list(map(type, attached.messages)) == [messages.StreamResult] and not is_held(server, key)
+        assert is_held(server, key) and not server.open_count
+        await attach_frontend(server, second, 8, key)
+        (attached,) = second.send.call_args.args
+        assert attached.continuation.token_ids == [1, 2, 3] and attached.continuation.paid_count == 3
+        assert list(map(type, attached.messages)) == [messages.StreamResult]
 
 
 @run_in_virtual_time

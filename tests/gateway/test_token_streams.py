@@ -5,6 +5,7 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import math
 import random
 from types import SimpleNamespace
 from unittest import mock
@@ -28,6 +29,7 @@ from shardex.gateway.streams.states import FRONTEND_TRANSITIONS, SCHEDULER_TRANS
 from shardex.ledger.records import RequestRecord
 from shardex.model.job import Sampling
 from shardex.model.selection import Adjustments, SelectorOptions
+from tests.accounting.simulation import MemoryStore, StoreClient
 from tests.ledger.builders import create_job
 from tests.virtual_time import run_in_virtual_time
 
@@ -95,6 +97,9 @@ class SlowStream:
         self._is_paused = is_paused
         self.task = asyncio.create_task(self._write_events(history, delay_s))
 
+    async def confirm_client(self):
+        """It is always there."""
+
     def stop_pausing(self):
         self._is_paused = lambda: False
 
@@ -154,10 +159,11 @@ class Simulation:
         self._max_outage_s = max_outage_s
         trust = mock.Mock(has_lease=True, is_service_revoked=lambda _: False, require=lambda _: None)
         node = mock.Mock(node_id="scheduler", trust=trust, **{"registry.get_manifest": lambda _: MANIFEST})
+        node.registry.store = StoreClient(MemoryStore(), self.generator)
         engine = mock.Mock(generate=self._generate, is_changing_owner=lambda _: self.generator.random() < 0.5)
         engine.admission.planner.step_shares = {}
         engine.create_request_id = map(str, itertools.count()).__next__
-        engine.writer.process_id = b"process"
+        engine.writer.process_id, engine.writer.get_unconfirmed_time_s = b"process", lambda: math.inf
         self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, self, False, lambda: 0.02)
         self.server._fair_share = mock.Mock()
 
@@ -172,6 +178,9 @@ class Simulation:
         for task in (*self.tasks, self.server._sweeper):
             assert not task.done() or task.cancelled(), task.exception()
             task.cancel()
+
+    def confirm_charge(self, _):
+        """The history has only the scheduler's result."""
 
     async def close_stream(self, checkpoint):
         """The edge digests of the simulation are the position count."""

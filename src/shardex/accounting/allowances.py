@@ -141,13 +141,16 @@ class Allowances:
             allowance.free_credit += credit
 
     def charge_request(self, request: RequestRecord) -> None:
-        """Deduct the cost of `request`, and record in it what the allowance does not cover."""
+        """Deduct the cost of `request`, and record in it what the allowance does not cover.
+
+        A provisional record may already name jobs that the treasury pays.
+        """
         if request.account_id == TREASURY_ACCOUNT_ID:
             return
         allowance = self._allowances[request.account_id]
         allowance.free_credit += request.loan_credit
-        request.subsidized_job_count = 0
-        for job_index, job in enumerate(request.jobs):
+        request.subsidized_job_count = request.subsidized_job_count if request.is_provisional else 0
+        for job_index, job in enumerate(request.jobs[: len(request.jobs) - request.subsidized_job_count]):
             if (credit := job.added_credit) > allowance.free_credit:
                 request.subsidized_job_count = len(request.jobs) - job_index
                 break

@@ -7,8 +7,8 @@ Two logs must never pay for the same position, so a request has one writer at a 
   The seal is conditional on FENCE_KEY, which every claim of a log rewrites.
 - A process that claims its log again reads the seals first, and drops those requests' records.
 - A close continues the newest record, which is read after the seal. So a repeated close adds nothing.
-- The first seal wins. A held stream whose client has left, or whose scheduler has outlived it here, may have another
-  front end, which then has more tokens. So such a close lets HANDOVER_DELAY_S pass first.
+- A held stream may have several front ends. Only the one that `ledger.ownership` names may seal it. Any other waits
+  for that seal, and takes over once the request's log has been lost for TAKEOVER_POLL_COUNT polls.
 
 While a request's process holds its log, a **lookup** finds out whether it has written the final record. That reads the
 log's whole tail, so the lookups for many clients that leave together could overload the store, which would delay those
@@ -30,6 +30,7 @@ from typing import NoReturn
 from shardex.accounting import layout
 from shardex.accounting.history import CONCURRENT_SEARCH_COUNT, History
 from shardex.accounting.log import decode_heads
+from shardex.accounting.owners import Owners
 from shardex.accounting.seals import decode_seal, encode_seal
 from shardex.accounting.writer import LedgerWriter
 from shardex.clock import get_monotonic_s
@@ -49,14 +50,19 @@ SEAL_INTERVAL_S = 0.25
 LOOKUP_INTERVAL_S = 6.0
 FIRST_LOOKUP_DELAY_S = 0.5  # A scheduler confirms a cancelled stream's record sooner.
 CONNECTED_LOOKUP_DELAY_S = 45.0  # Likewise for a connected one, which may first hold the stream for 30 s.
-SLOW_LOOKUP_S = 0.25
+SLOW_LOOKUP_S = 0.25  # Beyond LOOKUP_ROUND_TRIP_COUNT round trips to an idle store.
+LOOKUP_ROUND_TRIP_COUNT = 10
+OVERDUE_LOOKUP_S = 60.0  # A close yields to a slow store only for this long, because it must not expire.
 LOOKUP_PAUSE_FACTOR = 10  # Of a slow lookup's time.
 MAX_LOOKUP_PAUSE_S = 30.0
 RETRY_DELAY_S = 0.5
-HANDOVER_DELAY_S = 5.0  # Longer than a front end takes to notice a silent scheduler.
+# Two minutes, which is as long as a stream outlasts an outage. They are counted, so an outage of the store adds none.
+TAKEOVER_POLL_COUNT = 480
+LAST_TAKEOVER_POLL_COUNT = 520  # For a front end that has sent fewer tokens than another, and so may lack receipts.
 MAX_SEAL_COUNT = 400  # Per transaction.
 
 CreateRecord = Callable[[LoggedRequest | None], Awaitable[RequestRecord | None]]
+AcquireClose = Callable[[], Awaitable[bool]]  # Returns whether this front end may seal the request.
 
 
 @dataclasses.dataclass(eq=False)
@@ -65,9 +71,9 @@ class Close:
     process_id: bytes  # Of the scheduler that ran the request.
     locator: str
     created_at_s: float
-    is_held: bool = False  # Another front end may attach to the stream.
-    may_be_replaced: bool = False  # It is held, and its client has left or its scheduler has written since.
-    seal_at_s: float = math.inf  # Of such a close. Finite while the request's process does not hold its log.
+    acquire: AcquireClose | None = None  # Of a held stream, until it has returned True.
+    lost_poll_count: int = 0  # Since the request's process last held its log.
+    should_acquire: bool = False
     has_other_seal: bool = False
     is_final: bool = False  # The request has a final record.
     may_be_sealed: bool = False
@@ -78,6 +84,7 @@ class Close:
     written: tuple[LoggedRequest, int] | None = None
     head_revision: int = 0  # Of the request's own log, when it was first seen or last searched.
     lookup_at_s: float = math.inf  # Finite once that log has changed.
+    searched_at_s: float = dataclasses.field(default_factory=get_monotonic_s)  # Or else created.
     lookup_delay_s: float = FIRST_LOOKUP_DELAY_S
     is_due: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)  # For a lookup.
 
@@ -91,21 +98,31 @@ class Close:
 
     def observe_running_log(self, head_revision: int, may_look_up: bool) -> bool:
         """Make a lookup due, and return True, if the request's process may have written its final record."""
-        self.seal_at_s = math.inf  # If the process has claimed its log again, its next loss needs a new delay.
+        self.lost_poll_count = 0
         self.head_revision = self.head_revision or head_revision
         if head_revision != self.head_revision:
-            self.may_be_replaced = self.is_held
             self.lookup_at_s = min(self.lookup_at_s, get_monotonic_s() + self.lookup_delay_s)
-        if not may_look_up or get_monotonic_s() < self.lookup_at_s:
+        is_overdue = get_monotonic_s() >= self.searched_at_s + OVERDUE_LOOKUP_S
+        if not (may_look_up or is_overdue) or get_monotonic_s() < self.lookup_at_s:
             return False
         self.head_revision, self.lookup_at_s, self.lookup_delay_s = head_revision, math.inf, LOOKUP_INTERVAL_S
+        self.searched_at_s = get_monotonic_s()
         self.is_due.set()
         return True
 
-    def observe_lost_log(self) -> bool:
-        """Return whether the request may be sealed now."""
-        self.seal_at_s = min(self.seal_at_s, get_monotonic_s() + HANDOVER_DELAY_S * self.may_be_replaced)
-        return get_monotonic_s() >= self.seal_at_s
+    def may_take_over(self, has_all_tokens: bool = True) -> bool:
+        """A final record has fixed the receipts, so no other front end's close could pay for more."""
+        return self.is_final or self.lost_poll_count >= (
+            TAKEOVER_POLL_COUNT if has_all_tokens else LAST_TAKEOVER_POLL_COUNT
+        )
+
+    def observe_ended_log(self) -> bool:
+        """Return whether the request, to which its own log cannot add, may be sealed now."""
+        self.lost_poll_count += 1
+        if self.acquire and (self.lost_poll_count == 1 or self.may_take_over()):
+            self.should_acquire = True
+            self.is_due.set()
+        return self.acquire is None
 
     def observe_other_seal(self) -> None:
         if not self.has_other_seal or get_monotonic_s() >= self.lookup_at_s:
@@ -118,6 +135,7 @@ class LookupWindow:
 
     def __init__(self) -> None:
         self._size, self._running_count, self._closed_until_s = 1, 0, 0.0
+        self.round_trip_s = math.inf  # The shortest so far.
 
     def count_free_slots(self) -> int:
         return max(0, self._size - self._running_count) if get_monotonic_s() >= self._closed_until_s else 0
@@ -129,7 +147,8 @@ class LookupWindow:
             yield
         finally:
             self._running_count -= 1
-            if (duration_s := get_monotonic_s() - started_at_s) < SLOW_LOOKUP_S:
+            duration_s = get_monotonic_s() - started_at_s - LOOKUP_ROUND_TRIP_COUNT * self.round_trip_s
+            if duration_s < SLOW_LOOKUP_S:
                 self._size = min(self._size + 1, CONCURRENT_SEARCH_COUNT)
             else:
                 pause_s = min(MAX_LOOKUP_PAUSE_S, LOOKUP_PAUSE_FACTOR * duration_s)
@@ -140,6 +159,7 @@ class Closes:
     """Only one `Close` of a request gets its seal. Any other returns that one's record."""
 
     def __init__(self, store: Store, writer: LedgerWriter, history: History) -> None:
+        self.owners = Owners(store)
         self._store = store
         self._writer = writer
         self._history = history
@@ -150,15 +170,9 @@ class Closes:
         await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
 
     def create_close(
-        self,
-        request_id: str,
-        process_id: bytes,
-        is_held: bool = False,
-        has_lost_client: bool = False,
-        is_connected: bool = False,
+        self, request_id: str, process_id: bytes, is_connected: bool = False, acquire: AcquireClose | None = None
     ) -> Close:
-        locator = self._writer.create_request_id()
-        close = Close(request_id, process_id, locator, get_monotonic_s(), is_held, is_held and has_lost_client)
+        close = Close(request_id, process_id, self._writer.create_request_id(), get_monotonic_s(), acquire)
         close.lookup_delay_s = CONNECTED_LOOKUP_DELAY_S if is_connected else FIRST_LOOKUP_DELAY_S
         return close
 
@@ -171,7 +185,12 @@ class Closes:
         while get_monotonic_s() < close.expiry_s:
             try:
                 rollback_count = self._writer.rollback_count
-                is_sealed = await self._wait_for_seal(close)
+                is_sealed = not close.should_acquire and await self._wait_for_seal(close)
+                if close.should_acquire:
+                    if close.acquire and await close.acquire():
+                        close.acquire = None
+                    close.should_acquire = False
+                    continue
                 is_lookup = not (is_sealed or close.has_other_seal)
                 with self._lookup_window.hold_slot() if is_lookup else contextlib.nullcontext():
                     previous = await self._find_record(close)
@@ -222,10 +241,15 @@ class Closes:
         rollback_count = self._writer.rollback_count
         keys = {layout.FENCE_KEY, ROLLBACK_KEY, layout.REVISION_OFFSET_KEY}
         keys.update(layout.HEAD_PREFIX + close.writer_id for close in closes)
-        keys.update(layout.SEAL_PREFIX + close.request_id for close in closes if close.may_be_sealed)
+        keys.update(
+            layout.SEAL_PREFIX + close.request_id for close in closes if close.lost_poll_count or close.may_be_sealed
+        )
+        window, read_at_s = self._lookup_window, get_monotonic_s()
         snapshot = await self._store.read(*map(Selector, sorted(keys)))
+        window.round_trip_s = min(window.round_trip_s, get_monotonic_s() - read_at_s)
         heads, offset = decode_heads(snapshot), layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
-        sealed_closes, new_closes, slot_count = [], [], self._lookup_window.count_free_slots()
+        sealed_closes, slot_count = [], window.count_free_slots()
+        new_closes: dict[str, Close] = {}  # By request ID.
         for close in closes:
             head = heads.get(close.writer_id, layout.Head())
             if locator := decode_seal(snapshot, close.request_id):
@@ -236,13 +260,13 @@ class Closes:
             elif not close.is_final and head.is_active and head.process_id == close.process_id:
                 head_revision = layout.get_revision(snapshot, layout.HEAD_PREFIX + close.writer_id)
                 slot_count -= close.observe_running_log(head_revision, slot_count > 0)
-            elif close.is_final or close.observe_lost_log():
+            elif close.observe_ended_log() and close.request_id not in new_closes:  # One gateway can have two.
                 close.may_be_sealed, close.has_other_seal = True, False  # A rollback may have lost the other one.
-                new_closes.append(close)
-        puts = {layout.SEAL_PREFIX + close.request_id: encode_seal(close.locator, offset) for close in new_closes}
+                new_closes[close.request_id] = close
+        puts = {layout.SEAL_PREFIX + key: encode_seal(close.locator, offset) for key, close in new_closes.items()}
         conditions = {key: layout.get_revision(snapshot, key) for key in (layout.FENCE_KEY, ROLLBACK_KEY, *puts)}
         if puts and await self._store.transact(conditions, puts):
-            sealed_closes += new_closes
+            sealed_closes += new_closes.values()
         for close in sealed_closes if rollback_count == self._writer.rollback_count else ():
             self._unsealed.pop(close, None)
             close.is_sealed = True

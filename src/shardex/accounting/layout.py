@@ -42,13 +42,14 @@ SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs,
 LOG_INDEX_PREFIX = "ledger/index/"  # + writer ID and bucket index: IndexBucket.
 SEAL_PREFIX = "ledger/seal/"  # + request ID: a request ID of the log that closes it; see `closes`.
 CONTINUATION_PREFIX = "ledger/continuation/"  # + a first request ID and that of a continuation. Its value is empty.
+OWNER_PREFIX = "ledger/owner/"  # + a hold's ID and digest, and a first request ID: Ownership; see `owners`.
 PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.
 PAYERS_PREFIX = "ledger/payers/"  # + partition and member ID: PayerTotals.
 ARCHIVE_KEY = "ledger/archive"
 CATALOG_PREFIX = "ledger/catalog/"  # + the page's first revision: a list of Segment.
 
 # Their values are stamped with a ledger revision, and expire with the archive.
-EXPIRING_PREFIXES = UNVERIFIABLE_PREFIX, SEAL_PREFIX, CONTINUATION_PREFIX
+EXPIRING_PREFIXES = UNVERIFIABLE_PREFIX, SEAL_PREFIX, CONTINUATION_PREFIX, OWNER_PREFIX
 
 PARTITION_COUNT = 64
 
@@ -167,6 +168,10 @@ def get_subsidized_prefix(request_id: str) -> str:
 
 def get_continuation_prefix(first_request_id: str) -> str:
     return f"{CONTINUATION_PREFIX}{first_request_id}/"
+
+
+def get_owner_prefix(hold_id: bytes, request_digest: bytes) -> str:
+    return f"{OWNER_PREFIX}{hold_id.hex()}{request_digest.hex()}/"
 
 
 def get_unverifiable_key(check_id: CheckId) -> str:

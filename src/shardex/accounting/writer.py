@@ -139,6 +139,7 @@ class LedgerWriter:
         self._standings = Standings(store)
         self._deferred_records: list[RequestRecord] = []
         self._provisional_requests: dict[str, _QueuedRequest] = {}  # By ID. Durable, and not confirmed or reversed.
+        self._confirmed_ids: dict[str, None] = {}  # Of other logs' provisional charges, until that is durable.
         self._resolutions: dict[CheckId, Resolution] = {}
         self._retained_ids: set[CheckId] = set()  # Checks whose suspension check stays open after their resolution.
         self._sealed_ids: set[str] = set()  # Of this log's requests, as of its latest fence.
@@ -323,6 +324,18 @@ class LedgerWriter:
         self._wakeup.set()
         return await future
 
+    def confirm_charge(self, request_id: str) -> None:
+        """Make another log's provisional charge final, with the next batch. Any other request is ignored."""
+        self._confirmed_ids[request_id] = None
+
+    def get_unconfirmed_time_s(self) -> float:
+        """Return the earliest `ended_at_s` of a provisional charge whose `is_sent` is known, and not yet durable."""
+        queued_requests = self._provisional_requests.values()
+        return min(
+            (each.record.ended_at_s for each in queued_requests if each.is_sent and each.is_sent.done()),
+            default=math.inf,
+        )
+
     def set_silent_gateways(self, gateway_ids: Iterable[str]) -> None:
         """Adopt the logs of these gateways sooner."""
         self._ring.silent_ids = set(map(compute_writer_id, gateway_ids))
@@ -405,7 +418,7 @@ class LedgerWriter:
             return math.inf
         if is_awaited and not self._allowances.reservations:
             return 0.0
-        has_open_records = self._unfunded_queue or self._provisional_requests
+        has_open_records = self._unfunded_queue or self._provisional_requests or self._confirmed_ids
         if is_awaited or has_open_records or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
             interval_s = GROUP_COMMIT_INTERVAL_S
         elif self._resolutions or self._allowances.has_changes or self._check_counts != CheckCounts():
@@ -457,7 +470,8 @@ class LedgerWriter:
     def _list_delivery_results(self) -> list[tuple[str, bool | None]]:
         """Return the request ID and the result of `is_sent` of each provisional charge that has one."""
         futures = ((request_id, queued.is_sent) for request_id, queued in self._provisional_requests.items())
-        return [(request_id, future.result()) for request_id, future in futures if future and future.done()]
+        results = [(request_id, future.result()) for request_id, future in futures if future and future.done()]
+        return [*results, *((request_id, True) for request_id in self._confirmed_ids)]
 
     def _has_unwritten_changes(self) -> bool:
         has_records = self._has_unwritten_records() or self._unfinished_commit
@@ -496,7 +510,8 @@ class LedgerWriter:
 
     def _complete_requests(self, batch: Batch, revision: int) -> None:
         for request_id in (*batch.sent_request_ids, *batch.orphaned_request_ids):
-            del self._provisional_requests[request_id]
+            self._provisional_requests.pop(request_id, None)
+            self._confirmed_ids.pop(request_id, None)
         for _ in batch.requests:
             queued = self._queue.popleft()
             queued.revision = revision

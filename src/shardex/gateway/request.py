@@ -1,7 +1,7 @@
 """What a token stream asks of the engine."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -32,6 +32,7 @@ class Continuation(Struct, frozen=True, array_like=True):
     released_count: int  # The later tokens begin a tool call, which a conviction of any of `member_ids` must fail.
     member_ids: list[str]
     is_overdue: bool = False  # It was refused for so long that it would soon fail, so load no longer refuses it.
+    is_recorded: bool = True  # The earlier parts have their final records.
 
 
 @dataclass(slots=True)
@@ -50,6 +51,11 @@ class GenerationRequest:
     continuation: Continuation | None = None
     arrived_at_s: float = field(default_factory=get_monotonic_s)  # At the front end, on this process's clock.
     reserved_tokens: int = 0  # The part of `max_tokens` that is funded so far, and by default all. Only this changes.
+    # Of a continuation with a hold. It is awaited after admission, so that a refusal costs the store nothing.
+    confirm_owner: Callable[[], Awaitable[None]] | None = None
+    prepaid_credit: int = 0  # The treasury pays up to this much of a buffered output; see `OpenStream`.
+    batch_id: str = ""  # As in `OpenStream`.
+    earlier_records: asyncio.Event | None = None  # While it is clear, the balance may omit the earlier parts' cost.
 
     def __post_init__(self) -> None:
         self.reserved_tokens = self.reserved_tokens or self.max_tokens
@@ -76,6 +82,7 @@ class OutputSink(Protocol):
     """Receives a generation's tokens, and counts those that the front end wrote to the client's socket."""
 
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
+    is_local: bool  # The front end is in this process, so no other has the tokens that a crash leaves unrecorded.
     spare_s: float  # Set by the engine: how long before its deadline the next token is added.
     sent_count: int
     released_count: int  # The tokens whose text is written or queued, before the first of a tool call.

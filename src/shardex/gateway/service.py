@@ -103,7 +103,7 @@ async def _drain_engine(engine: Engine) -> None:
     """
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(FLUSH_TIMEOUT_S):
-            while engine.unrecorded_count or engine.closer.has_sealed_requests():
+            while engine.unrecorded_count or engine.closer.unwritten_count:
                 await asyncio.sleep(_POLL_INTERVAL_S)
         async with asyncio.timeout(DRAIN_TIMEOUT_S):
             await engine.auditor.drain()

@@ -95,7 +95,7 @@ class LedgerState:
                 self._reverse_charge(reversed_charge)
                 self.adopted_tickets.finalize_charge(unpack_id(request.request_id), is_reversed=True)
         for request_id in batch.sent_request_ids:
-            if self.provisional_charges[writer_id].pop(request_id, None):
+            if self.provisional_charges[writer_id].pop(request_id, None) or self._pop_charge(request_id):
                 self.adopted_tickets.finalize_charge(request_id, is_reversed=False)
         for request_id in self.provisional_charges[writer_id].keys() & batch.orphaned_request_ids:
             self.provisional_charges[writer_id][request_id].is_orphaned = True
@@ -173,7 +173,7 @@ class LedgerState:
         return request_ids
 
     def _pop_charge(self, request_id: str) -> ProvisionalCharge | None:
-        """Its own writer may reverse a charge, and so may its front end's. Only the first reversal counts."""
+        """Its own writer may confirm or reverse a charge, and so may its front end's. Only the first counts."""
         return next((each.pop(request_id) for each in self.provisional_charges.values() if request_id in each), None)
 
     def _reverse_charge(self, charge: ProvisionalCharge) -> None:

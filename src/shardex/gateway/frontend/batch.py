@@ -1,6 +1,7 @@
 """Runs the choices of a request with `n` above 1 or several prompts. Each is one token stream."""
 
 import asyncio
+import secrets
 from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
@@ -26,6 +27,7 @@ class Batch:
     def __init__(self, encoder: ResponseEncoder, stream: EventStream | None, cursor: ResponseCursor | None) -> None:
         """`cursor` is that of a streamed response that the client may resume."""
         self.is_complete = asyncio.Event()  # No choice will generate another token.
+        self.batch_id = f"/{secrets.token_hex(8)}"
         self._encoder = encoder
         self._cursor = cursor
         self._semaphore = asyncio.Semaphore(MAX_RUNNING_CHOICE_COUNT)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.request import Continuation
-from shardex.gateway.streams.messages import HoldKey
+from shardex.gateway.streams.messages import HeldPart, HoldKey
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
@@ -30,8 +30,7 @@ class Choice:
     constraint: Constraint | None = None
     arrived_at_s: float = dataclasses.field(default_factory=get_monotonic_s)  # Its deadlines count from then.
     hold: HoldKey | None = None  # Set if the client may resume.
-    is_attaching: bool = False  # A scheduler holds the stream, and has not yet sent its sampling and its tokens.
-    resumed_request_id: str = ""  # If set, the client has tokens of that request, and no other may be attached to.
+    held_part: HeldPart | None = None  # A scheduler holds it, and has not yet sent its sampling and its tokens.
     request_id: str = ""  # The scheduler issues it, because it names the log that holds the records.
     continuation: Continuation | None = None  # For the next scheduler, once one was lost.
     result_record: RequestRecord | None = None  # From its latest stream's result, even if that is a failure.
@@ -41,12 +40,28 @@ class Choice:
     earlier_record: asyncio.Future[RequestRecord | None] | None = None
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.
     is_admitted: bool = False  # A scheduler has started a part of it.
+    may_be_sent: bool = False  # An earlier front end may have sent the buffered output, whose charge then stands.
+    prepaid_credit: int = 0  # The treasury pays up to this much.
+    batch_id: str = ""
     move_client: Callable[[], None] | None = None  # It closes the connection of a client that knows other gateways.
 
-    def inherit_request_id(self, discarded: "Choice") -> None:
-        """Repeat `discarded`, whose output was not sent. One request ID then finds the jobs of both."""
-        if record := discarded.result_record:
-            self.continuation = Continuation(discarded.request_id, [], 0, 0, [])
+    @property
+    def is_attaching(self) -> bool:
+        return self.held_part is not None
+
+    def list_part_records(self) -> list[asyncio.Future[RequestRecord | None]]:
+        return list(filter(None, [self.earlier_record, *self.part_records]))
+
+    def repeat_choice(self, discarded: "Choice", is_convicted: Callable[[str], bool]) -> None:
+        """If the output of `discarded` was never sent, one request ID finds the jobs of both.
+
+        Otherwise its honest members keep their pay, and the account does not pay that again.
+        """
+        if (record := discarded.result_record) and discarded.may_be_sent:
+            honest_jobs = (job for job in record.jobs if not is_convicted(job.signed_receipt.receipt.member_id))
+            self.prepaid_credit = sum(job.credit for job in honest_jobs)
+        elif record:
+            self.continuation, self.hold = Continuation(discarded.request_id, [], 0, 0, []), discarded.hold
             self.earlier_record = asyncio.get_running_loop().create_future()
             unpaid_jobs = [replace(job, credit=0) for job in record.jobs]
             self.earlier_record.set_result(replace(record, jobs=unpaid_jobs, fee=0))

@@ -25,7 +25,7 @@ from shardex.errors import (
 from shardex.gateway.frontend.access import read_body
 from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.choice import Choice
-from shardex.gateway.frontend.connections import MIN_KEEPALIVE_IDLE_S, probe_client
+from shardex.gateway.frontend.connections import MIN_KEEPALIVE_IDLE_S, probe_client, wait_for_silent_client
 from shardex.gateway.frontend.continuation import ContinuedChoice, join_part_records
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.dispatch import Dispatcher
@@ -102,7 +102,7 @@ class _Input:
     def cursor(self) -> ResponseCursor | None:
         return self.held.cursor if self.held and self.parameters.stream else None
 
-    def create_choice(self, index: int) -> Choice:
+    def create_choice(self, index: int, is_convicted: Callable[[str], bool]) -> Choice:
         prompt_index, sample_index = divmod(index, self.parameters.n or 1)
         self.choices[index] = choice = Choice(
             self.account_id,
@@ -114,10 +114,10 @@ class _Input:
             self.constraint and self.constraint.copy(),
             get_monotonic_s() if index else self.received_at_s,  # Later choices wait for the first.
             self.held.create_key(index) if self.held else None,
-            self.held is not None and index in self.held.links,
+            self.held.holds[index].part if self.held and index in self.held.holds else None,
         )
         if discarded := self.discarded_choices.get(index):
-            choice.inherit_request_id(discarded)
+            choice.repeat_choice(discarded, is_convicted)
         return choice
 
 
@@ -216,19 +216,21 @@ class CompletionRoutes:
 
         async def serve(link: SchedulerLink) -> web.StreamResponse:
             nonlocal prepared
-            link.require_reachable(is_attaching=bool(held and held.links))
+            link.require_reachable(is_attaching=bool(held and held.holds))
             if held:
                 self._holds.require_separation(held, link)
             if link.is_local and not prepared:  # An early refusal saves encoding the prompt.
                 self._scheduler.require_capacity(manifest.manifest_id, caller.account_id)
             prepared = prepared or await prepare_input()
+            if held and held.holds and held.is_contested:
+                await asyncio.sleep(MIN_KEEPALIVE_IDLE_S)
             if get_monotonic_s() > received_at_s + MIN_KEEPALIVE_IDLE_S:  # The client may have left in a partition.
                 await probe_client(request)
             try:
                 return await self._send_response(request, prepared, link)
             except ConvictedOutputError:
                 if held:
-                    held.links.clear()
+                    held.holds.clear()
                 if not parameters.stream:
                     prepared.discarded_choices = dict(prepared.choices)
                     with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
@@ -239,14 +241,14 @@ class CompletionRoutes:
             with self._models.use_reporter.hold_manifest(manifest.manifest_id):
                 if held and held.is_resumed:
                     prepared = await prepare_input()
-                    await self._holds.find_links(held, manifest, len(prepared.prompts) * (parameters.n or 1))
-                    if link := next(iter(held.links.values()), None):
+                    await self._holds.find_holds(held, manifest, received_at_s)
+                    if link := next((each.link for each in held.holds.values()), None):
                         try:
                             return await serve(link)
                         except UnavailableError as error:  # If its scheduler is lost, an unseen answer starts again.
                             if held.cursor.has_events or (link.is_answering() and not error.is_during_takeover):
                                 raise
-                            held.links.clear()
+                            held.holds.clear()
                 return await self._dispatcher.dispatch_request(
                     manifest, caller.account_id, parameters, serve, bool(held)
                 )
@@ -276,7 +278,8 @@ class CompletionRoutes:
                 each if isinstance(each, str) else tokenizer.decode_tokens(each) for each in parameters.get_prompts()
             ]
         if held:
-            held.bind_prompts(manifest.manifest_id, prompts)
+            held.bind_manifest(manifest.manifest_id)
+            held.cursor.set_choice_count(len(prompts) * (parameters.n or 1))
         return _Input(
             parameters, account_id, manifest, tokenizer, received_at_s, prompts, echo_texts, options, constraint, held
         )
@@ -302,6 +305,7 @@ class CompletionRoutes:
             return await stream.send_response(generation, started)
         with contextlib.closing(response.delivery):
             body = await generation
+            await wait_for_silent_client(request)
             require_trust()  # No abort reaches a choice once its record is sent to the store.
             if any(map(self._trust.is_convicted, response.member_ids)):
                 raise ConvictedOutputError("a member was convicted while its output waited to be sent")
@@ -345,7 +349,10 @@ class CompletionRoutes:
     async def _generate_choice(self, prepared: _Input, response: _Response, index: int) -> bytes:
         """Run one generation. Once its receipts are durable, return what is left to send."""
         parameters, stream, batch = prepared.parameters, response.stream, response.batch
-        choice, echo_text = prepared.create_choice(index), prepared.echo_texts[index // (parameters.n or 1)]
+        choice = prepared.create_choice(index, self._trust.is_convicted)
+        if batch and not (stream or prepared.held):
+            choice.batch_id = batch.batch_id
+        echo_text = prepared.echo_texts[index // (parameters.n or 1)]
         token_stream = None if parameters.is_buffered else stream
 
         def create_output() -> OutputBuffer:
@@ -368,9 +375,7 @@ class CompletionRoutes:
         sink = ChoiceSink(create_output, token_stream, is_ready, handle_first_token, handle_end)
         if response.cursor and token_stream:
             sink.cursor = ChoiceCursor(response.cursor, index)
-            if response.cursor.has_events and not batch:  # The event IDs name only one request of a batch.
-                choice.resumed_request_id = response.cursor.request_id
-        link = prepared.held.links.get(index, response.link) if prepared.held else response.link
+        link = prepared.held.holds[index].link if prepared.held and choice.is_attaching else response.link
         if link is not response.link:
             sink.stop_pausing()  # As for any continuation.
         prompts = [] if index else prepared.prompts[1:]

@@ -32,6 +32,8 @@ _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # Linux's value, 
 _TCPI_LAST_ACK_RECV_OFFSET = 56  # In Linux's `struct tcp_info`.
 MIN_KEEPALIVE_IDLE_S = 1  # The least that the kernel accepts. A resuming client leaves only after a longer silence.
 CONFIRMATION_TIMEOUT_S = 2.0
+MAX_UNCONFIRMED_DURATION_S = 2.0  # Before a first charge. A token that is on time thus needs no round trip.
+MAX_PROBE_COUNT = 4
 _CONFIRMATION_INTERVAL_S = 0.01
 _KERNEL_TICK_S = 0.02  # Twice the longest resolution of `tcp_info`'s times.
 _IPV6_PREFIX_LENGTH = 64  # One subscriber usually owns the whole prefix.
@@ -200,6 +202,21 @@ async def probe_client(request: web.Request) -> None:
     finally:
         if get_descriptor(request) >= 0:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle_s)
+
+
+def is_client_silent(request: web.Request) -> bool:
+    return read_acknowledgement_age_s(request) > MAX_UNCONFIRMED_DURATION_S
+
+
+async def wait_for_silent_client(request: web.Request) -> None:
+    """Call before a response's first charge. A client that has left in a partition then resets the connection.
+
+    One that answers no probe may still be there, so this returns in the end.
+    """
+    for _ in range(MAX_PROBE_COUNT):
+        if is_client_silent(request):
+            with contextlib.suppress(UnavailableError):
+                await probe_client(request)
 
 
 def _get_address_prefix(host: str) -> str:

@@ -2,11 +2,12 @@
 
 - The continuation is a request of its own, in the next scheduler's log. It starts after the last token that was sent,
   and pays only for later positions. So it need not wait for the close of the earlier part, which pays for the rest.
-- A client that may resume is told each scheduler before it is tried. Its next front end could otherwise miss this
-  continuation and open another, and both would be paid.
+- If the client may resume, another front end may have taken over. The next scheduler then fences this one; see
+  `ledger.ownership`.
 - The tokens that were withheld as part of a tool call are discarded, and computed again.
 - It reserves the rest of the earlier part's reservation. If the account lacks that even once the earlier parts are
-  recorded, the output ends with `length`, as at any step that the account cannot pay for.
+  recorded, the output ends with `length`, as at any step that the account cannot pay for. Until they are, their
+  cost counts against the balance.
 - A stream that was admitted must not fail for load. So after OVERDUE_AFTER_S, a full scheduler takes it too. A choice
   that has only been refused never gets that exemption.
 - The response keeps its first request ID, which finds every part. It ends once the records of all parts are durable.
@@ -76,7 +77,7 @@ class ContinuedChoice:
             last_records = await self._run_parts(interruption)
         except ShardexError as error:
             if not isinstance(error, StreamFencedError):  # Its last part continues at another front end.
-                self._sink.report_failure(_merge_records(_list_part_records(self._choice), []))
+                self._sink.report_failure(_merge_records(self._choice.list_part_records(), []))
             raise
         return await join_part_records(self._choice, last_records)
 
@@ -134,7 +135,9 @@ class ContinuedChoice:
                 waited_s = get_monotonic_s() - (deadline_s - CONTINUATION_TIMEOUT_S)
                 if self._choice.continuation and self._choice.is_admitted and waited_s >= OVERDUE_AFTER_S:
                     self._choice.continuation = replace(self._choice.continuation, is_overdue=True)
-                is_recorded = all(each.done() for each in self._choice.part_records)
+                is_recorded = all(each.done() for each in self._choice.list_part_records())
+                if self._choice.continuation:
+                    self._choice.continuation = replace(self._choice.continuation, is_recorded=is_recorded)
                 try:
                     return await self._dispatch(self._try_scheduler)
                 except UnavailableError as refusal:
@@ -150,11 +153,10 @@ class ContinuedChoice:
     async def _try_scheduler(self, link: SchedulerLink) -> Result:
         """A failure is a refusal only if it has changed nothing."""
         choice, sink = self._choice, self._sink
-        if link.is_reachable():
-            await sink.announce_scheduler(link.gateway_id)
+        await sink.confirm_client()
         paid_count = choice.continuation.paid_count if choice.continuation else 0
         token_ids, sent_count = list(sink.output.token_ids), sink.sent_count
-        sending = start_task(_send_earlier_record(link, choice.hold, paid_count, _list_part_records(choice)))
+        sending = start_task(_send_earlier_record(link, choice.hold, paid_count, choice.list_part_records()))
         try:
             return await link.generate(choice, sink, [], functools.partial(self._set_request_id, link))
         except StreamFencedError as error:  # It runs, for another front end.
@@ -188,13 +190,9 @@ async def _send_earlier_record(
 
 async def join_part_records(choice: Choice, last_records: list[RequestRecord]) -> RequestRecord | None:
     """Return one record with the jobs of all parts, or None if one of theirs is not durable."""
-    if records := _list_part_records(choice):
+    if records := choice.list_part_records():
         await asyncio.wait(records, timeout=OUTAGE_TIMEOUT_S)
     return _merge_records(records, last_records)
-
-
-def _list_part_records(choice: Choice) -> list[FutureRecord]:
-    return list(filter(None, [choice.earlier_record, *choice.part_records]))
 
 
 def _merge_records(futures: list[FutureRecord], last_records: list[RequestRecord]) -> RequestRecord | None:

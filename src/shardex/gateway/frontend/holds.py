@@ -1,11 +1,10 @@
 """Finds the held streams of a request that a client repeats with `Last-Event-ID`.
 
 - A hold's ID derives from the account and the client's key, so no other account can find or release it.
-- Its digest covers the route, the body, the manifest and the prompts. So a replay is decoded as the first response was.
-- The event IDs name the schedulers. If a stream is not there, or has no ID yet, all the model's schedulers are asked.
-- A scheduler that was cut off may still hold an earlier part. Its further tokens would be unpaid, so it is ignored.
-- A part that was interrupted is used only if no scheduler has its continuation, since both would be paid. So the one
-  that the client was told of must have answered.
+- Its digest covers the route, the body and the manifest. So a replay is decoded as the first response was.
+- The event IDs name each choice's generation and scheduler, and the store names its last part if it was interrupted.
+  If a stream is at neither, or has no ID yet, all the model's schedulers are asked.
+- This only selects a hold. Its scheduler decides in the store whether the attachment wins; see `ledger.ownership`.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
   scheduler's site: with 421 before the first try, or by a closed connection after a later try or a continuation.
@@ -17,13 +16,15 @@ import asyncio
 import contextlib
 import dataclasses
 import re
-from collections.abc import Collection
+import secrets
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-import msgspec
 from aiohttp import web
 from blake3 import blake3
 
+from shardex.accounting.owners import Owners
+from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.gateway.frontend.errors import HoldNotFoundError, MisdirectedError
 from shardex.gateway.frontend.event_ids import (
@@ -35,6 +36,7 @@ from shardex.gateway.frontend.event_ids import (
 )
 from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
 from shardex.gateway.streams import messages
+from shardex.ledger.ownership import Ownership
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
@@ -52,21 +54,27 @@ def _compute_hold_id(account_id: str, key: str) -> bytes:
     return blake3(f"{key} {account_id}".encode()).digest(16)
 
 
+class FoundHold(NamedTuple):
+    part: messages.HeldPart
+    link: SchedulerLink
+
+
 @dataclasses.dataclass(slots=True)
 class HeldRequest:
     hold_id: bytes
     cursor: ResponseCursor
     is_resumed: bool
     may_redirect: bool
-    request_digest: bytes  # Of the route and the body, until `bind_prompts`.
-    links: dict[int, SchedulerLink] = dataclasses.field(default_factory=dict)  # Of the held choices, by index.
+    request_digest: bytes  # Of the route and the body, until `bind_manifest`.
+    holds: dict[int, FoundHold] = dataclasses.field(default_factory=dict)  # By choice index.
+    is_contested: bool = False  # Another connection has attached since this one arrived, so its client may have left.
     has_tried: bool = False  # A scheduler.
 
-    def bind_prompts(self, manifest_id: str, prompts: list[tuple[list[int], int]]) -> None:
-        self.request_digest = blake3(msgspec.msgpack.encode([self.request_digest, manifest_id, prompts])).digest(16)
+    def bind_manifest(self, manifest_id: str) -> None:
+        self.request_digest = blake3(self.request_digest + manifest_id.encode()).digest(16)
 
     def create_key(self, choice_index: int) -> messages.HoldKey:
-        return messages.HoldKey(self.hold_id, self.request_digest, choice_index)
+        return messages.HoldKey(self.hold_id, self.request_digest, choice_index, secrets.token_bytes(8))
 
 
 def parse_held_request(request: web.Request, account_id: str, body: bytes) -> HeldRequest | None:
@@ -83,23 +91,22 @@ def parse_held_request(request: web.Request, account_id: str, body: bytes) -> He
     )
 
 
-class _Part(NamedTuple):
-    """A hold of one choice."""
-
-    choice_index: int
-    paid_count: int
-    link: SchedulerLink
-
-
-def _add_part(held: HeldRequest, part: _Part, has_ended: bool, interrupted_parts: list[_Part]) -> None:
-    cursor, index = held.cursor, part.choice_index
-    is_earlier = cursor.has_tokens_beyond(index, part.paid_count)
-    if is_earlier and (has_ended or not part.link.gateway_id.startswith(cursor.scheduler_prefixes[index])):
-        return
-    if has_ended or (is_earlier and index in cursor.next_prefixes):
-        interrupted_parts.append(part)
-    else:
-        held.links.setdefault(index, part.link)
+def _select_holds(
+    cursor: ResponseCursor, found_holds: list[FoundHold], ownerships: dict[str, Ownership]
+) -> dict[int, FoundHold]:
+    """Return the latest part of each choice. Among several generations, that with the most paid tokens wins."""
+    holds = {}
+    for hold in sorted(found_holds, key=lambda each: (each.part.start_count, each.part.sent_count)):
+        part, ownership = hold.part, ownerships.get(hold.part.first_request_id)
+        # A continuation is stored only once it is admitted.
+        is_replaced = (
+            ownership
+            and not ownership.is_last_part(part.request_id)
+            and (ownership.find_part(part.request_id) or part.start_count < ownership.paid_count)
+        )
+        if not is_replaced and cursor.is_same_generation(part.choice_index, part.first_request_id):
+            holds[part.choice_index] = hold
+    return holds
 
 
 class HoldFinder:
@@ -107,6 +114,7 @@ class HoldFinder:
         self._node = node
         self._coverage = coverage
         self._links = links
+        self._owners = Owners(node.registry.store)
 
     async def release_hold(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         """The route with which a client says that it will not resume. It cannot know all of the schedulers."""
@@ -130,24 +138,36 @@ class HoldFinder:
         target_ids = remote_ids or (other_ids if link.is_local else set())
         return any(links.get_link(each).is_reachable() for each in target_ids - self._node.registry.outages.rows.keys())
 
-    async def find_links(self, held: HeldRequest, manifest: VerifiedManifest, choice_count: int) -> None:
-        """Set `held.links`. Raise an error if a choice that the client has a part of is not found."""
-        cursor = held.cursor
-        cursor.require_choice_count(choice_count)
-        indexes = set(range(choice_count)) - cursor.ended_choices.keys()
-        prefixes = (*cursor.scheduler_prefixes.values(), *cursor.next_prefixes.values())
+    async def find_holds(self, held: HeldRequest, manifest: VerifiedManifest, received_at_s: float) -> None:
+        """Set `held.holds`. Raise an error if a choice that the client has a part of is not found."""
+        cursor, found_holds = held.cursor, list[FoundHold]()
+        indexes = set(range(cursor.choice_count)) - cursor.ended_choices.keys()
+        try:
+            async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+                ownerships = await self._owners.read_ownerships(held.hold_id, held.request_digest)
+        except TimeoutError:
+            raise UnavailableError(f"the store has not named the stream's owner in {LOOKUP_TIMEOUT_S:g} s") from None
+
+        def add_holds(holds: list[FoundHold]) -> bool:
+            """Return whether no other scheduler can have a better one."""
+            found_holds.extend(each for each in holds if each.part.choice_index in indexes)
+            held.holds = _select_holds(cursor, found_holds, ownerships)
+            return indexes == {
+                key for key, each in held.holds.items() if key in cursor.positions or each.part.sent_count
+            }
+
+        prefixes = (
+            *cursor.scheduler_prefixes.values(),
+            *filter(None, (each.parts[-1].scheduler_id for each in ownerships.values())),
+        )
         named_ids = {each for each in self._list_gateway_ids() if each.startswith(prefixes)}
-        interrupted_parts: list[_Part] = []
-        silent_ids = await self._ask_schedulers(held, named_ids, indexes, interrupted_parts)
-        if not indexes <= held.links.keys():
+        silent_ids = await self._ask_schedulers(held, named_ids, add_holds)
+        if not add_holds([]):
             other_ids = {self._node.node_id, *self._coverage.count_chains(manifest)} - named_ids
-            await self._ask_schedulers(held, other_ids, indexes, interrupted_parts)
-        for part in sorted(interrupted_parts, key=lambda each: -each.paid_count):
-            next_prefix = cursor.next_prefixes.get(part.choice_index)
-            is_unknown = next_prefix and any(each.startswith(next_prefix) for each in silent_ids)
-            if part.choice_index in cursor.positions and not is_unknown:
-                held.links.setdefault(part.choice_index, part.link)
-        if indexes & cursor.positions.keys() <= held.links.keys():
+            await self._ask_schedulers(held, other_ids, add_holds)
+        durations_s = (each.part.attached_duration_s for each in held.holds.values())
+        held.is_contested = any(each is not None and each < get_monotonic_s() - received_at_s for each in durations_s)
+        if indexes & cursor.positions.keys() <= held.holds.keys():
             return
         if not all(map(self._is_lost, silent_ids)):
             raise UnavailableError("this gateway does not reach the scheduler of the stream")
@@ -164,31 +184,22 @@ class HoldFinder:
         return outage is not None and outage.cause in (OutageCause.SILENT, OutageCause.STOPPED)
 
     async def _ask_schedulers(
-        self,
-        held: HeldRequest,
-        gateway_ids: Collection[str],
-        indexes: set[int],
-        interrupted_parts: list[_Part],
+        self, held: HeldRequest, gateway_ids: Collection[str], add_holds: Callable[[list[FoundHold]], bool]
     ) -> set[str]:
-        """Return those that have not answered, unless all of `indexes` were found first."""
+        """Return those that have not answered, unless `add_holds` returned True first."""
         silent_ids = set(gateway_ids)
         links = {each: link for each in gateway_ids if (link := self._links.get_link(each)).is_answering()}
         lookups = {link.find_holds(held.hold_id, held.request_digest): each for each, link in links.items()}
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOKUP_TIMEOUT_S):
-                    while not indexes <= held.links.keys() and any(
-                        links[each].is_answering() for each in lookups.values()
-                    ):
+                    while not add_holds([]) and any(links[each].is_answering() for each in lookups.values()):
                         done, _ = await asyncio.wait(
                             lookups, timeout=_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
                         )
                         for lookup in done:
                             silent_ids.remove(gateway_id := lookups.pop(lookup))
-                            found = lookup.result()
-                            for index in indexes.intersection(found.paid_counts):
-                                part = _Part(index, found.paid_counts[index], links[gateway_id])
-                                _add_part(held, part, index in found.interrupted_indexes, interrupted_parts)
+                            add_holds([FoundHold(each, links[gateway_id]) for each in lookup.result().parts])
         finally:
             for lookup in lookups:
                 lookup.cancel()

@@ -10,6 +10,8 @@
 - Tokens are written only under a lease that each reply renews, because a scheduler that no longer hears this front end
   stops charging for them.
 - A stream that ends without its record is closed by this gateway, unless its scheduler confirms the record first.
+  A held one may run for long without this front end, so its close begins only with its result or a lost connection.
+- Only the front end knows that a buffered answer was sent. If the scheduler does not record that, this gateway does.
 """
 
 import asyncio
@@ -20,7 +22,7 @@ import itertools
 import math
 import secrets
 from collections.abc import Callable, Iterable
-from typing import NoReturn, cast
+from typing import NamedTuple, NoReturn, cast
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import OutageError, UnavailableError
@@ -29,6 +31,7 @@ from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.token_stream import StreamInterruptedError, TokenStream
 from shardex.gateway.frontend.weights import SchedulerLoad
 from shardex.gateway.streams import messages
+from shardex.gateway.streams.checkpoint import Checkpoint
 from shardex.gateway.streams.local import LocalScheduler, connect_in_memory
 from shardex.gateway.streams.messages import Channel
 from shardex.gateway.streams.ticks import (
@@ -60,8 +63,26 @@ MIN_ACKNOWLEDGEMENT_DELAY_S = 0.02
 TICKS_PER_ACKNOWLEDGEMENT = 2
 MAX_UNCONFIRMED_CLOSE_COUNT = 50_000  # The oldest are dropped.
 CLOSE_TIMEOUT_S = 1.0
+CHARGE_TIMEOUT_S = 5.0  # Well before the treasury takes over an unconfirmed charge.
 EARLIER_RECORD_TIMEOUT_S = 15.0  # The close of a lost scheduler's stream takes a few seconds.
 _POLL_INTERVAL_S = 0.02
+
+
+@dataclasses.dataclass(slots=True)
+class _AwaitedRecord:
+    """The final record of a stream that has ended without it."""
+
+    checkpoint: Checkpoint
+    result: asyncio.Future[RequestRecord | None]
+    channel: Channel | None  # While its scheduler answers on this connection, that one writes the record.
+    closing: asyncio.Task[RequestRecord | None] | None = None
+
+
+class _SentAnswer(NamedTuple):
+    request_id: str
+    ended_at_s: float  # Of its record.
+    sent_at_s: float
+    sequence: int  # Of the last heartbeat before its close.
 
 
 class SchedulerLink:
@@ -78,11 +99,13 @@ class SchedulerLink:
         self.replied_at_s = -math.inf  # To the latest heartbeat.
         self._trust = trust
         self._scheduler = scheduler
-        self._awaited_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of ended streams, by ID.
+        self._awaited_records: dict[int, _AwaitedRecord] = {}  # By stream ID.
         self._earlier_records: dict[int, asyncio.Future[RequestRecord | None]] = {}  # Of attached streams, by ID.
         self._lookups: dict[int, asyncio.Future[messages.HoldsFound]] = {}  # Of holds, by stream ID.
+        self._sent_answers = collections.deque[_SentAnswer]()  # Those whose charge may still be provisional.
         self._get_tick_s = get_tick_s
         self._channel: Channel | None = None
+        self._connected_at_s = 0.0
         self._stream_ids = itertools.count(secrets.randbits(31) << 32)
         self._sequence = self._silent_count = self._idle_count = 0
         self._heartbeat_time_s: float | None = None  # When the unanswered heartbeat was sent.
@@ -132,7 +155,7 @@ class SchedulerLink:
             raise StreamInterruptedError(error) from None
         if sink.cursor:
             sink.cursor.set_scheduler(self.gateway_id)
-        stream_id = next(self._stream_ids)
+        stream_id, channel = next(self._stream_ids), self._channel
         self.streams[stream_id] = stream = TokenStream(stream_id, choice, sink, self, self._trust, on_request_id)
         self.opened_count += 1
 
@@ -146,7 +169,7 @@ class SchedulerLink:
             return await stream.run(sizes)
         except BaseException as error:
             is_outage = isinstance(error, StreamInterruptedError) and isinstance(error.cause, OutageError)
-            if record := self._watch_record(stream, is_outage):
+            if record := self._watch_record(stream, channel, is_outage):
                 choice.part_records.append(record)
             raise
         finally:
@@ -171,7 +194,9 @@ class SchedulerLink:
         if future := self._earlier_records.pop(stream_id, None):
             future.set_result(record)
 
-    def _watch_record(self, stream: TokenStream, is_outage: bool) -> asyncio.Future[RequestRecord | None] | None:
+    def _watch_record(
+        self, stream: TokenStream, channel: Channel | None, is_outage: bool
+    ) -> asyncio.Future[RequestRecord | None] | None:
         """Return the final record of a failed stream's sent tokens, if it has any. Close the stream if necessary."""
         if (checkpoint := stream.get_checkpoint()) is None:
             return None
@@ -179,17 +204,39 @@ class SchedulerLink:
         if stream.record or (self.is_local and not is_outage):  # This process writes a local record, if anybody can.
             record.set_result(stream.record)
             return record
-
-        def handle_close(task: asyncio.Task[RequestRecord | None]) -> None:
-            if self._awaited_records.pop(stream.stream_id, None):
-                record.set_result(None if task.cancelled() or task.exception() else task.result())
-
-        self._awaited_records[stream.stream_id] = record
-        checkpoint = dataclasses.replace(checkpoint, is_connected=self.is_answering() and not is_outage)
-        task = start_task(self._scheduler.close_stream(checkpoint))
-        task.add_done_callback(handle_close)
-        record.add_done_callback(lambda _: task.cancel())
+        channel = channel if channel is self._channel and self.is_answering() and not is_outage else None
+        self._awaited_records[stream.stream_id] = _AwaitedRecord(checkpoint, record, channel)
+        if not (channel and checkpoint.hold) or stream.has_scheduler_result:
+            self._start_close(stream.stream_id)
         return record
+
+    def _start_close(self, stream_id: int) -> None:
+        awaited = self._awaited_records[stream_id]
+        if awaited.closing is None:
+            is_connected = awaited.channel is not None and awaited.channel is self._channel
+            checkpoint = dataclasses.replace(awaited.checkpoint, is_connected=is_connected)
+            awaited.closing = start_task(self._scheduler.close_stream(checkpoint))
+            awaited.closing.add_done_callback(
+                lambda task: self._resolve_record(
+                    stream_id, None if task.cancelled() or task.exception() else task.result()
+                )
+            )
+
+    def _resolve_record(self, stream_id: int, record: RequestRecord | None) -> None:
+        if awaited := self._awaited_records.pop(stream_id, None):
+            awaited.result.set_result(record)
+            if awaited.closing:
+                awaited.closing.cancel()
+
+    def finish_closes(self) -> None:
+        """Before a stop: leave to a scheduler the streams whose counts it has confirmed, and close the rest."""
+        self._confirm_charges()
+        is_confirmed = self.is_answering() and not self.unconfirmed_closes
+        for stream_id, awaited in list(self._awaited_records.items()):
+            if is_confirmed and awaited.channel is self._channel:
+                self._resolve_record(stream_id, None)
+            else:
+                self._start_close(stream_id)
 
     def send(self, message: Message) -> None:
         if self._channel:
@@ -201,10 +248,21 @@ class SchedulerLink:
         if not self.is_local:
             self.unconfirmed_closes.append((self._sequence, message))
 
+    def watch_charge(self, record: RequestRecord, opened_at_s: float) -> None:
+        if self._channel is None or opened_at_s < self._connected_at_s:  # The scheduler may have restarted.
+            self._scheduler.confirm_charge(record.request_id)
+        elif not self.is_local:
+            answer = _SentAnswer(record.request_id, record.ended_at_s, get_monotonic_s(), self._sequence)
+            self._sent_answers.append(answer)
+
+    def _confirm_charges(self, min_age_s: float = 0.0) -> None:
+        while self._sent_answers and self._sent_answers[0].sent_at_s <= get_monotonic_s() - min_age_s:
+            self._scheduler.confirm_charge(self._sent_answers.popleft().request_id)
+
     def handle_connect(self, channel: Channel) -> None:
         if self._channel:
             self.handle_disconnect(self._channel)
-        self._channel, self._is_accepting = channel, True
+        self._channel, self._is_accepting, self._connected_at_s = channel, True, get_monotonic_s()
         for _, message in self.unconfirmed_closes:
             channel.send(message)
 
@@ -213,6 +271,9 @@ class SchedulerLink:
             self._channel, self._heartbeat_time_s, self._silent_count, self._lag_s = None, None, 0, 0.0
             for stream in list(self.streams.values()):
                 stream.interrupt(StreamInterruptedError(UnavailableError("lost the gateway that serves the model")))
+            for stream_id in self._awaited_records:
+                self._start_close(stream_id)
+            self._confirm_charges()
 
     def handle_message(self, channel: Channel, message: messages.SchedulerMessage) -> None:
         if channel is not self._channel:
@@ -233,9 +294,6 @@ class SchedulerLink:
             stream.handle_message(message)
         elif isinstance(message, messages.StreamResult | messages.StreamRecorded):
             self._confirm_record(message.stream_id, message.record)
-        elif isinstance(message, messages.FenceStream):  # The next front end has the checkpoint.
-            if record := self._awaited_records.pop(message.stream_id, None):
-                record.set_result(None)
         elif isinstance(message, messages.HoldsFound):
             self._complete_lookup(message)
 
@@ -243,8 +301,11 @@ class SchedulerLink:
         """Call this every HEARTBEAT_INTERVAL_S. Return for how many calls the scheduler has been silent."""
         if self._is_acknowledgement_due and may_write:
             self._send_counts()
+        self._confirm_charges(CHARGE_TIMEOUT_S)
         self._idle_count += 1
-        is_in_use = self.streams or self.unconfirmed_closes or self._lookups or not self._is_accepting
+        is_in_use = (
+            self.streams or self.unconfirmed_closes or self._lookups or self._sent_answers or not self._is_accepting
+        )
         if self._heartbeat_time_s is not None:
             self._silent_count += get_monotonic_s() > self._heartbeat_time_s + MAX_REPLY_DELAY_S
             if self._channel and self._silent_count >= MAX_SILENT_HEARTBEAT_COUNT:
@@ -275,8 +336,10 @@ class SchedulerLink:
             lookup.set_result(message)
 
     def _confirm_record(self, stream_id: int, record: RequestRecord | None) -> None:
-        if record and (future := self._awaited_records.pop(stream_id, None)):
-            future.set_result(record)
+        if record:
+            self._resolve_record(stream_id, record)
+        elif stream_id in self._awaited_records:
+            self._start_close(stream_id)
 
     def _handle_reply(self, reply: messages.HeartbeatReply) -> None:
         if reply.sequence != self._sequence or self._heartbeat_time_s is None:
@@ -287,6 +350,9 @@ class SchedulerLink:
         self._load_shares = reply.step_shares, reply.refusal_shares
         while self.unconfirmed_closes and self.unconfirmed_closes[0][0] < reply.sequence:
             self.unconfirmed_closes.popleft()
+        answers = self._sent_answers
+        while answers and answers[0].sequence < reply.sequence and answers[0].ended_at_s < reply.unconfirmed_at_s:
+            answers.popleft()
 
     def _renew_lease(self, sent_at_s: float) -> None:
         self._lease_expiry_s = max(self._lease_expiry_s, sent_at_s + messages.RELEASE_LEASE_S)
@@ -369,6 +435,8 @@ class SchedulerLinks:
                     for link in links:
                         link.send_heartbeat()
                     await asyncio.sleep(_POLL_INTERVAL_S)
+        for link in self._links.values():
+            link.finish_closes()
         self._pool.close()
 
     def _get_tick_s(self) -> float:

@@ -99,10 +99,10 @@ class ChoiceSink:
             self._write_events(is_last=True)
         self._on_end()
 
-    async def announce_scheduler(self, scheduler_id: str) -> None:
-        """Raise UnavailableError unless a client that may resume has learned where its stream is to continue."""
+    async def confirm_client(self) -> None:
+        """Raise UnavailableError if a client that may resume has left, so that it pays for no token after a wait."""
         if self._stream and self.cursor:
-            await self._stream.confirm_event(self.cursor.create_announcement(scheduler_id))
+            await self._stream.confirm_client()
 
     def stop_pausing(self) -> None:
         """The scheduler is lost, so this gateway itself pays for the queued tokens."""

@@ -14,7 +14,12 @@ from aiohttp.http import StreamWriter
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.frontend.connections import get_descriptor, wait_for_acknowledgement
+from shardex.gateway.frontend.connections import (
+    get_descriptor,
+    is_client_silent,
+    wait_for_acknowledgement,
+    wait_for_silent_client,
+)
 from shardex.gateway.frontend.errors import StreamFencedError, encode_error_event
 from shardex.gateway.frontend.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.frontend.responses import EventStreamResponse
@@ -51,6 +56,7 @@ class EventStream:
         self._is_chunked = request.version >= HttpVersion11
         self._queue: collections.deque[tuple[bytes, _Callback | None, _Callback | None]] = collections.deque()
         self._is_direct = False  # The headers were sent, and the queue is empty.
+        self._has_token = self._must_probe = False
         self._unpolled_size_bytes = 0
         self._written_at_s = -math.inf  # Of the latest direct write, on the event loop's clock.
         self._loop = asyncio.get_running_loop()
@@ -63,10 +69,10 @@ class EventStream:
         """Whether the status is 200, whatever happens next."""
         return self._response.prepared or bool(self._queue)
 
-    async def confirm_event(self, event: bytes) -> None:
-        """Send `event`, or else a comment. Raise UnavailableError unless the client's machine acknowledges it."""
+    async def confirm_client(self) -> None:
+        """Send a comment. Raise UnavailableError unless the client's machine acknowledges it."""
         sent_at_s = get_monotonic_s()
-        self.send_event(event or _KEEPALIVE_COMMENT)
+        self.send_event(_KEEPALIVE_COMMENT)
         await wait_for_acknowledgement(self._request, sent_at_s)
 
     def stop_pausing(self) -> None:
@@ -120,6 +126,9 @@ class EventStream:
         """
         if guard:
             guard()
+        if on_sent and not self._has_token:
+            self._has_token, self._must_probe = True, is_client_silent(self._request)
+            self._is_direct &= not self._must_probe
         # Writing to the transport saves waking the handler for every token; see journal/http-layer.md.
         is_direct = self._is_direct and not self._is_paused()
         if is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
@@ -153,6 +162,9 @@ class EventStream:
             self._is_direct = True
             self.is_flushed.set()
             await self._wakeup.wait()
+        elif self._must_probe:
+            await wait_for_silent_client(self._request)
+            self._must_probe = False
         elif self._queue[0][1] and self._is_paused():
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
         elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():

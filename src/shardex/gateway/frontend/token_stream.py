@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
+from msgspec.structs import replace
+
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
@@ -36,6 +38,8 @@ class Link(Protocol):
 
     def send_close(self, message: messages.CloseStream) -> None: ...
 
+    def watch_charge(self, record: RequestRecord, opened_at_s: float) -> None: ...
+
     def expect_earlier_record(self, stream_id: int) -> asyncio.Future[RequestRecord | None]: ...
 
 
@@ -54,6 +58,7 @@ class TokenStream:
         self.choice = choice
         self.sink = sink
         self.record: RequestRecord | None = None  # From the result.
+        self.has_scheduler_result = False
         self.opened_at_s = get_monotonic_s()
         # Whether another scheduler could take its place, and would repeat only the work since `opened_at_s`.
         self.is_repeatable = not (choice.is_attaching or choice.is_fully_verified)
@@ -69,7 +74,7 @@ class TokenStream:
         self._attempts: list[AttemptCheckpoint] = []
         self._is_output_ready = self._has_lost_charge = False  # Of a buffered output.
         self._is_validated = self._is_complete = self._is_aborted = self._is_interrupted = False
-        self._is_attached = self._is_fenced = self._has_lost_client = False
+        self._is_attached = self._has_lost_client = False
 
     @property
     def is_receiving(self) -> bool:
@@ -112,8 +117,11 @@ class TokenStream:
 
     def _create_opening(self, sizes: list[tuple[int, int]]) -> messages.StreamMessage:
         choice, sink = self.choice, self.sink
-        if choice.hold and choice.is_attaching:
-            return messages.AttachStream(self.stream_id, choice.hold)
+        if choice.hold and (part := choice.held_part):
+            return messages.AttachStream(self.stream_id, choice.hold, part.request_id, part.attachment_count)
+        if choice.hold:
+            choice.hold = replace(choice.hold, opening_count=choice.hold.opening_count + 1)
+        self._report_earlier_records()
         vocabulary_size = choice.manifest.content.architecture.vocabulary_size
         return messages.OpenStream(
             self.stream_id,
@@ -132,6 +140,8 @@ class TokenStream:
             get_monotonic_s() - choice.arrived_at_s,
             choice.hold,
             dict(choice.selected_tokens) if choice.hold and choice.continuation else {},
+            choice.prepaid_credit,
+            choice.batch_id,
         )
 
     def fail(self, error: Exception) -> None:
@@ -159,7 +169,7 @@ class TokenStream:
         choice, attempts = self.choice, [attempt for attempt in self._attempts if attempt.token_ids]
         paid_count = choice.continuation.paid_count if choice.continuation else 0
         sent_count = max(self.sink.sent_count, self._inherited_count)
-        if self._is_fenced or not (self._has_lost_charge or (attempts and sent_count > paid_count)):
+        if not (self._has_lost_charge or (attempts and sent_count > paid_count)):
             return None
         return Checkpoint(
             self._request_id,
@@ -171,8 +181,7 @@ class TokenStream:
             attempts,
             sent_count,
             choice.continuation,
-            choice.hold is not None,
-            self._has_lost_client,
+            choice.hold,
         )
 
     def add_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
@@ -202,9 +211,9 @@ class TokenStream:
             case messages.StreamStarted() if machine.apply_event(Event.START):
                 self._request_id, self._process_id = message.request_id, message.process_id
                 self.choice.is_admitted = True
-                self._on_request_id(message.request_id, True)
-            case messages.StreamRecorded():  # It may arrive before `run` has returned.
-                self.record = message.record
+                self._report_start(message.request_id)
+            case messages.StreamRecorded() | messages.StreamResult():  # It may arrive before `run` has returned.
+                self.record, self.has_scheduler_result = message.record or self.record, True
             case messages.AttemptStarted():
                 self._attempts.append(AttemptCheckpoint(message.ticket))
             case messages.EndOutput() if machine.apply_event(Event.END):
@@ -220,7 +229,6 @@ class TokenStream:
             case messages.LoggedTokens():
                 self._replay_tokens(message.token_ids, message.edge_digests)
             case messages.FenceStream():
-                self._is_fenced = True  # The next front end has the checkpoint.
                 error = StreamFencedError("the stream is no longer held for this connection")
                 error.is_during_takeover = self.choice.is_attaching
                 self.fail(error)
@@ -239,28 +247,42 @@ class TokenStream:
 
     def _replay_stream(self, attached: messages.StreamAttached) -> None:
         choice = self.choice
-        request_ids = [each.request_id for each in attached.messages if isinstance(each, messages.StreamStarted)]
-        if attached.continuation:
-            request_ids = [attached.continuation.first_request_id]
-        if choice.resumed_request_id and choice.resumed_request_id not in request_ids:
-            raise HoldNotFoundError(f"the hold has another generation than request_id={choice.resumed_request_id}")
-        choice.is_attaching, choice.sampling, choice.continuation = False, attached.sampling, attached.continuation
+        cursor, continuation = self.sink.cursor, attached.continuation
+        has_attempt = any(isinstance(each, messages.AttemptStarted) for each in attached.messages)
+        if cursor and continuation and not has_attempt and cursor.has_tokens_beyond(len(continuation.token_ids)):
+            raise HoldNotFoundError("the stream has failed, and its last tokens are no longer held")
+        choice.held_part, choice.sampling, choice.continuation = None, attached.sampling, continuation
+        choice.may_be_sent, choice.max_tokens = attached.may_be_sent, attached.max_tokens
+        if choice.prompt_token_ids != attached.prompt_token_ids:
+            choice.prompt_token_ids = attached.prompt_token_ids
+            self.sink.discard_tokens()
         self._is_attached, self._inherited_count = True, attached.sent_count
         tickets = (each.ticket for each in attached.messages if isinstance(each, messages.AttemptStarted))
         member_ids = [*self._list_member_ids(), *(member_id for each in tickets for member_id in each.member_ids)]
         if self.sink.output.may_withhold_tokens and any(map(self._trust.is_convicted, member_ids)):
             raise UnavailableError("a member was convicted before its tool call was sent")
-        if continuation := attached.continuation:
+        if continuation:
             if continuation.paid_count:
                 choice.is_admitted = True
                 choice.earlier_record = self._link.expect_earlier_record(self.stream_id)
+                self._report_earlier_records()
             choice.selected_tokens.update(attached.earlier_tokens)
-            self._on_request_id(continuation.first_request_id, True)
+            self._report_start(continuation.first_request_id)
             self._trust.require(choice.manifest)
             for token_id in continuation.token_ids:
                 self.sink.add_tokens([token_id])
         for message in attached.messages:
             self.handle_message(message)
+
+    def _report_start(self, request_id: str) -> None:
+        if cursor := self.sink.cursor:
+            cursor.set_generation(self.choice.continuation.first_request_id if self.choice.continuation else request_id)
+        self._on_request_id(request_id, True)
+
+    def _report_earlier_records(self) -> None:
+        if self.choice.continuation and not self.choice.continuation.is_recorded:
+            link, message = self._link, messages.EarlierPartsRecorded(self.stream_id)
+            asyncio.gather(*self.choice.list_part_records()).add_done_callback(lambda _: link.send(message))
 
     def _replay_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
         """Add those that the client may have one by one, so that no write holds both old and new events."""
@@ -279,6 +301,7 @@ class TokenStream:
     def _handle_result(self, result: messages.StreamResult) -> None:
         self._on_request_id(result.request_id, False)
         self.record = self.choice.result_record = result.record
+        self.has_scheduler_result = True
         if result.failure is None:
             assert result.record
             self._set_result(result.record)
@@ -401,3 +424,5 @@ class TokenStream:
             self.stream_id, self.sink.sent_count, is_delivered, self._has_lost_client, is_interrupted
         )
         self._link.send_close(close)
+        if is_delivered and self.sink.is_buffered and self.record:
+            self._link.watch_charge(self.record, self.opened_at_s)

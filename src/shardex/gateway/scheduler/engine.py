@@ -40,7 +40,7 @@ from shardex.gateway.scheduler.outcomes import OutcomeTracker
 from shardex.gateway.scheduler.pricing import compute_max_credit
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
-from shardex.gateway.scheduler.running.billing import Billing
+from shardex.gateway.scheduler.running.billing import Billing, require_balance
 from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.closer import Closer
 from shardex.gateway.scheduler.running.first_token import Phase
@@ -169,9 +169,9 @@ class Engine:
         is_funded = is_admitted = False
         generation.first_token_timer.end_phase(Phase.DISPATCH)
         try:
-            reservation = await self.writer.reserve(
-                request.account_id, compute_max_credit(request, self.auditor.charges_screens)
-            )
+            credit = compute_max_credit(request, self.auditor.charges_screens)
+            await require_balance(request, credit, self.writer, self.auditor.charges_screens)
+            reservation = await self.writer.reserve(request.account_id, credit)
             generation.first_token_timer.end_phase(Phase.CREDIT)
             is_funded = True
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
@@ -181,6 +181,8 @@ class Engine:
                     capacity.enter_context(slots.hold_slot(request.account_id))
                 await self.admission.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
+                if request.confirm_owner:
+                    await request.confirm_owner()
                 generation.first_token_timer.end_phase(Phase.ADMISSION)
                 is_admitted = True
                 self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))

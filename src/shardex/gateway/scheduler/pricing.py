@@ -1,5 +1,6 @@
 """What a request costs its requester, and what each of its jobs earns."""
 
+import dataclasses
 import itertools
 from collections.abc import Sequence
 
@@ -21,6 +22,13 @@ def compute_max_credit(request: GenerationRequest, has_screen_fee: bool = False)
         * len(content.blocks)
         * content.credit_per_token
     )
+
+
+def compute_earlier_credit(request: GenerationRequest, has_screen_fee: bool) -> int:
+    """Return the most that the parts before a continuation cost."""
+    paid_count = request.continuation.paid_count if request.continuation else 0
+    earlier = dataclasses.replace(request, continuation=None, reserved_tokens=paid_count)
+    return compute_max_credit(earlier, has_screen_fee) if paid_count else 0
 
 
 def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttempt], delivered_count: int) -> list[int]:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shardex.chain.ticket import Ticket
 from shardex.gateway.request import Continuation
+from shardex.gateway.streams.messages import HoldKey
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 
@@ -33,8 +34,7 @@ class Checkpoint:
     attempts: list[AttemptCheckpoint]  # Each has a token. A buffered output, which was not sent, has none.
     sent_count: int  # It is final, and includes the tokens of `continuation`.
     continuation: Continuation | None = None
-    is_held: bool = False  # Another front end may attach to the stream.
-    has_lost_client: bool = False
+    hold: HoldKey | None = None  # Set if another front end may attach to the stream.
     is_connected: bool = False  # Its scheduler answers, and so will confirm its record.
 
     def list_inputs(self) -> list[list[int]]:

@@ -42,7 +42,7 @@ def connect_in_memory(node_id: str, frontend_handler: MessageHandler, scheduler_
 
 
 class LocalScheduler(Protocol):
-    """Streams use only `handle_message` and `close_stream`. The rest reports the scheduler's state, or stops it."""
+    """Streams use only the first four methods. The rest reports the scheduler's state, or stops it."""
 
     loop_meter: LoopMeter  # The front end runs it.
 
@@ -56,6 +56,9 @@ class LocalScheduler(Protocol):
 
     async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
         """Pay for another scheduler's stream, unless that does. Return the final record, or None after a timeout."""
+
+    def confirm_charge(self, request_id: str) -> None:
+        """Record that another scheduler's buffered answer was sent."""
 
     def is_ready(self) -> bool:
         """Return whether this gateway could serve a partition."""

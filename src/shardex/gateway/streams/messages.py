@@ -4,6 +4,7 @@ A front end dials the connection. Messages arrive in order, and those in flight 
 """
 
 import enum
+import math
 import typing
 from typing import Protocol
 
@@ -43,6 +44,18 @@ class HoldKey(Struct, frozen=True, array_like=True):
     hold_id: bytes  # It derives from the account and from a key that the client chose.
     request_digest: bytes
     choice_index: int
+    owner_id: bytes = b""  # Random, for one response of one front end; see `ledger.ownership`.
+    opening_count: int = 0  # That front end's streams of this choice so far.
+
+
+class HeldPart(Struct, frozen=True, array_like=True):
+    choice_index: int
+    first_request_id: str  # It names the generation.
+    request_id: str
+    start_count: int  # The earlier parts pay for this many tokens.
+    sent_count: int  # Of a buffered output: 1 once it is charged.
+    attachment_count: int
+    attached_duration_s: float | None  # Of the front end that has it now, if any.
 
 
 class OpenStream(StreamMessage):
@@ -63,6 +76,8 @@ class OpenStream(StreamMessage):
     age_s: float = 0.0  # Since the request arrived at the front end.
     hold: HoldKey | None = None  # Set if the client may resume.
     earlier_tokens: dict[int, SelectedToken] = field(default_factory=dict)  # Of `continuation`, for the hold.
+    prepaid_credit: int = 0  # What the account has paid honest members for an answer that this one replaces.
+    batch_id: str = ""  # Shared by choices that are all sent or all unsent. No account ID has its first character.
 
 
 class FindHolds(StreamMessage):
@@ -76,6 +91,8 @@ class AttachStream(StreamMessage):
     """It takes the place of `OpenStream`. The answer is `StreamAttached` or `FenceStream`."""
 
     hold: HoldKey
+    request_id: str
+    attachment_count: int  # As in `HeldPart`, so that a delayed attachment replaces no later one.
 
 
 class ReleaseHolds(Message):
@@ -96,6 +113,10 @@ class StopStream(StreamMessage):
     """The text has reached a stop string. It is void if the scheduler has discarded tokens since."""
 
     discard_count: int
+
+
+class EarlierPartsRecorded(StreamMessage):
+    """The account's balance now includes what the parts before this continuation cost."""
 
 
 class StreamProgress(StreamMessage):
@@ -211,9 +232,12 @@ class StreamResult(StreamMessage):
 
 
 class StreamRecorded(StreamMessage):
-    """The final record is durable. It follows a result that preceded the record, as that of a cancellation does."""
+    """The final record is durable. It follows a result that preceded the record, as that of a cancellation does.
 
-    record: RequestRecord
+    An earlier front end of a held stream gets it in place of the result, without a record if that had none.
+    """
+
+    record: RequestRecord | None
 
 
 class EarlierRecord(StreamMessage):
@@ -223,8 +247,7 @@ class EarlierRecord(StreamMessage):
 
 
 class HoldsFound(StreamMessage):
-    paid_counts: dict[int, int]  # By choice index: the tokens of the parts that have ended.
-    interrupted_indexes: list[int]  # Those whose part has ended here, and may have been continued elsewhere.
+    parts: list[HeldPart]
 
 
 class FenceStream(StreamMessage):
@@ -244,11 +267,14 @@ ReplayedMessage = (StreamStarted | AttemptStarted | LoggedTokens | SelectedToken
 class StreamAttached(StreamMessage):
     """All that the earlier front ends were sent. It is one message, so that a checkpoint covers all that they wrote."""
 
+    prompt_token_ids: list[int]  # A chat template may give other ones later, as with the date.
+    max_tokens: int
     sampling: Sampling
     continuation: Continuation | None
     earlier_tokens: dict[int, SelectedToken]
     sent_count: int
     messages: list[ReplayedMessage]
+    may_be_sent: bool = False  # An earlier front end may have sent the buffered output, whose charge then stands.
 
 
 class HeartbeatReply(Message):
@@ -258,11 +284,13 @@ class HeartbeatReply(Message):
     step_shares: dict[str, float] = field(default_factory=dict)
     refusal_shares: dict[str, float] = field(default_factory=dict)  # Of each model's recent requests.
     lag_s: float = 0.0  # Of the gateway's event loop.
+    # The earliest `ended_at_s` of a provisional charge whose answer is reported as sent, and not yet durably so.
+    unconfirmed_at_s: float = math.inf
 
 
 FrontendMessage = (
     OpenStream | StopStream | StreamProgress | TokenMask | OutputReady | CloseStream | AcknowledgeTokens
-) | (FindHolds | AttachStream | ReleaseHolds | KeepEarlierRecord | FrontendHeartbeat)
+) | (FindHolds | AttachStream | ReleaseHolds | KeepEarlierRecord | EarlierPartsRecorded | FrontendHeartbeat)
 SchedulerMessage = (
     StreamStarted | Tokens | SelectedTokens | WithholdCalls | DiscardTokens | QueryProgress | QueryMask | EndOutput
 ) | (

@@ -53,7 +53,7 @@ class HoldState(enum.IntEnum):
     HELD = enum.auto()  # The generation continues without a front end.
     DELIVERED = enum.auto()  # The output is paid, and is kept because its end may not have reached the client.
     ENDING = enum.auto()  # The generation has failed or was given up, and its sent tokens are not yet counted.
-    INTERRUPTED = enum.auto()  # Only those tokens are kept, for one front end that continues the stream.
+    INTERRUPTED = enum.auto()  # Only the paid tokens are replayed, until a continuation replaces it.
     RELEASED = enum.auto()
 
 
@@ -90,9 +90,9 @@ _HOLD_ENDINGS = {Event.ABORT: _H.ENDING, Event.CLOSE: _H.RELEASED, Event.RELEASE
 HOLD_TRANSITIONS: Mapping[HoldState, Mapping[Event, HoldState]] = {
     _H.ATTACHED: {Event.ATTACH: _H.ATTACHED, Event.DETACH: _H.HELD, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
     _H.HELD: {Event.ATTACH: _H.ATTACHED, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
-    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, **_HOLD_ENDINGS},
+    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
     _H.ENDING: {Event.RESULT: _H.INTERRUPTED, Event.RELEASE: _H.RELEASED},
-    _H.INTERRUPTED: {Event.ATTACH: _H.RELEASED, Event.RELEASE: _H.RELEASED},
+    _H.INTERRUPTED: {Event.ATTACH: _H.INTERRUPTED, Event.RELEASE: _H.RELEASED},
     _H.RELEASED: {},
 }
 

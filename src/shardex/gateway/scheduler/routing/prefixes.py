@@ -36,8 +36,9 @@ class RetainedPrefixes:
         token_ids = request.prompt_token_ids
         if request.is_fully_verified or not self.is_worth_retaining(model, len(token_ids)):
             return None
-        hashes = compute_prefix_hashes(request.account_id, model.manifest.manifest_id, token_ids[:-1])
-        match = self._index.find_prefix(hashes)
+        scopes = {request.account_id, request.account_id + request.batch_id}
+        hash_lists = (compute_prefix_hashes(each, model.manifest.manifest_id, token_ids[:-1]) for each in scopes)
+        match = max(filter(None, map(self._index.find_prefix, hash_lists)), key=lambda each: each[1], default=None)
         token_count = match[1] - match[1] % model.layout.prefix_stride if match else 0
         if match is None or not token_count or not self.is_worth_retaining(model, token_count):
             return None
@@ -50,9 +51,13 @@ class RetainedPrefixes:
             return None
         return Prefix(match[0].ticket_id, token_count, members)
 
-    def add_prefix(self, request: GenerationRequest, ticket: Ticket, token_ids: Sequence[int]) -> None:
-        """`token_ids` are those at the ticket's committed positions."""
-        hashes = compute_prefix_hashes(request.account_id, ticket.manifest_id, token_ids)
+    def add_prefix(
+        self, request: GenerationRequest, ticket: Ticket, token_ids: Sequence[int], is_paid: bool = True
+    ) -> None:
+        """`token_ids` are those at the ticket's committed positions. Only their batch finds unpaid ones."""
+        hashes = compute_prefix_hashes(
+            request.account_id + ("" if is_paid else request.batch_id), ticket.manifest_id, token_ids
+        )
         self._index.add_entry(RetainedPrefix(ticket.ticket_id, ticket.member_ids, ticket.prompt_token_count, hashes))
 
     def forget_prefix(self, ticket_id: bytes) -> None:

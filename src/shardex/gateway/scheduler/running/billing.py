@@ -7,8 +7,10 @@
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
+import itertools
 import time
 
 from msgspec.structs import replace
@@ -19,6 +21,7 @@ from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment
 from shardex.gateway.scheduler.pricing import (
+    compute_earlier_credit,
     compute_fee,
     compute_max_credit,
     compute_screen_credit,
@@ -28,7 +31,9 @@ from shardex.gateway.scheduler.pricing import (
 )
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord
+from shardex.tasks import wait_for_event
 
+BALANCE_RETRY_DELAY_S = 2.0
 MAX_CHECK_DELAY_S = 0.5  # Of the wait for an answer's delivery. The checks fill their members' windows meanwhile.
 
 
@@ -61,6 +66,14 @@ class _Entry:
         ]
 
 
+async def require_balance(request: GenerationRequest, credit: int, writer: LedgerWriter, has_screen_fee: bool) -> None:
+    """Raise unless the account could pay `credit` after the unrecorded earlier parts, whose close would else borrow."""
+    if request.earlier_records and not request.earlier_records.is_set():
+        writer.release(
+            await writer.reserve(request.account_id, credit + compute_earlier_credit(request, has_screen_fee))
+        )
+
+
 class Billing:
     def __init__(
         self, request: GenerationRequest, reservation: Reservation, writer: LedgerWriter, auditor: Auditor
@@ -79,6 +92,11 @@ class Billing:
         request, has_screen_fee = self._request, self._auditor.charges_screens
         credit = compute_max_credit(dataclasses.replace(request, reserved_tokens=token_count), has_screen_fee)
         credit -= compute_max_credit(request, has_screen_fee)
+        while (recorded := request.earlier_records) and not recorded.is_set():
+            with contextlib.suppress(ShardexError):
+                await require_balance(request, credit, self._writer, has_screen_fee)
+                break
+            await wait_for_event(recorded, BALANCE_RETRY_DELAY_S)
         if is_funded := await self._writer.extend_reservation(self._reservation, credit):
             request.reserved_tokens = token_count
         return is_funded
@@ -125,6 +143,9 @@ class Billing:
                 record.first_request_id = request.first_request_id
                 record.cached_token_count = get_cached_token_count(request, attempts)
                 record.prior_revision = self._revision
+                if is_sent is not None and request.prepaid_credit:
+                    totals = itertools.accumulate(job.added_credit for job in reversed(jobs))
+                    record.subsidized_job_count = sum(total <= request.prepaid_credit for total in totals)
                 # After a store outage, edges must not expire by the time of the record.
                 draw_times_s = [entry.drawn_at_s for entry, _, _ in snapshots if not entry.has_started_checks]
                 record.draw_age_s = int(record.ended_at_s - min([record.ended_at_s, *draw_times_s]))

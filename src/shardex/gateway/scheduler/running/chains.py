@@ -232,14 +232,10 @@ class Chains:
 
         return await queue.start_in_order(start_if_routed, lambda: can_be_overtaken)
 
-    def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
+    def close_attempt(self, attempt: Attempt) -> None:
         ticket = attempt.ticket
         if not attempt.committed_count:
             self.prefixes.forget_prefix(ticket.prefix_ticket_id)
-        # A later turn would make a resumed job's member answer for the outputs that it inherited.
-        elif ticket.is_retained and not ticket.is_resumed and attempt.ended.done() and attempt.ended.result() is None:
-            token_ids = request.prompt_token_ids + generated_ids
-            self.prefixes.add_prefix(request, ticket, token_ids[: attempt.committed_count])
         del self.attempts[ticket.ticket_id]
         self.admission.planner.end_attempt(self._jobs.pop(attempt))
         if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:

@@ -8,14 +8,18 @@ missing, and does not excuse it (see `audit.policy`).
 """
 
 import array
+import asyncio
 import contextlib
 import functools
 import math
 import time
+from collections.abc import Callable
 
 from shardex.accounting.closes import Close, Closes
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.commitments import split_digests
+from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import CommittedAttempt, Model
@@ -26,10 +30,13 @@ from shardex.gateway.scheduler.pricing import (
     price_attempts,
 )
 from shardex.gateway.streams.checkpoint import Checkpoint
+from shardex.gateway.streams.messages import HoldKey
 from shardex.ledger.closing import DeliveredAttempt, create_close, create_reversal
+from shardex.ledger.ownership import Ownership, close_part, create_ownership, raise_paid_count
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import Disposition, RequestRecord
 from shardex.ledger.segment import LoggedRequest
+from shardex.tasks import start_task
 
 
 class Closer:
@@ -38,40 +45,99 @@ class Closer:
         self._closes = closes
         self._writer = writer
         self._auditor = auditor
-        self._unwritten: set[Close] = set()
-
-    def has_sealed_requests(self) -> bool:
-        """Return whether a request has no final record, and only this gateway may write one."""
-        return any(close.may_be_sealed for close in self._unwritten)
+        self.unwritten_count = 0  # The streams whose sent tokens may be neither paid nor drawn.
 
     async def close_stream(self, model: Model, checkpoint: Checkpoint) -> RequestRecord | None:
-        """Return the final record, whichever gateway wrote it, or None if the close has expired."""
-        close = self._closes.create_close(
-            checkpoint.request_id,
-            checkpoint.process_id,
-            checkpoint.is_held,
-            checkpoint.has_lost_client,
-            checkpoint.is_connected,
+        """Return the final record, whichever gateway wrote it, or None if the close has expired.
+
+        A cancellation does not end a close that may have the seal, because no other gateway could write it.
+        """
+        close = self._closes.create_close(checkpoint.request_id, checkpoint.process_id, checkpoint.is_connected)
+        write_close = (
+            self._pay_tokens(model, checkpoint, close)
+            if checkpoint.attempts
+            else self._reverse_charge(checkpoint, close)
         )
-        if not checkpoint.attempts:
-            return await self._closes.write_close(close, _reverse_charge)
-        stream = _LostStream(model, checkpoint, self._writer, self._auditor)
-        self._unwritten.add(close)
+        task = start_task(write_close)
+        self.unwritten_count += 1
+        task.add_done_callback(self._count_ended_close)
         try:
-            with stream.claims:
-                record = await self._closes.write_close(close, stream.create_record)
-            self.closed_count += record is not None
+            return await asyncio.shield(task)
         finally:
-            self._unwritten.remove(close)
+            if not close.may_be_sealed:
+                task.cancel()
+
+    def _count_ended_close(self, _: object) -> None:
+        self.unwritten_count -= 1
+
+    async def _pay_tokens(self, model: Model, checkpoint: Checkpoint, close: Close) -> RequestRecord | None:
+        stream = _LostStream(model, checkpoint, self._writer, self._auditor)
+
+        async def acquire_close() -> bool:
+            is_closer, stream.sent_count = await self._close_part(checkpoint, close.may_take_over)
+            return is_closer
+
+        if checkpoint.hold:
+            close.acquire = acquire_close
+            with contextlib.suppress(UnavailableError):  # `acquire_close` repeats it.
+                await self._report_sent_count(checkpoint)
+        with stream.claims:
+            record = await self._closes.write_close(close, stream.create_record)
+        self.closed_count += record is not None
         return close.record
 
+    async def _reverse_charge(self, checkpoint: Checkpoint, close: Close) -> RequestRecord | None:
+        """A front end that has attached since may send the answer, so only that one may reverse its charge."""
+        while checkpoint.hold and get_monotonic_s() < close.expiry_s:
+            with contextlib.suppress(UnavailableError):
+                if (await self._close_part(checkpoint, lambda _: False))[0]:
+                    break
+                return None
+        return await self._closes.write_close(close, _create_reversal)
 
-async def _reverse_charge(previous: LoggedRequest | None) -> RequestRecord | None:
+    async def _report_sent_count(self, checkpoint: Checkpoint) -> None:
+        """If another front end is to close the stream, it must learn of this one's tokens before it does."""
+        owner_id = _get_hold(checkpoint).owner_id
+
+        def change(ownership: Ownership) -> Ownership:
+            is_closer = ownership.parts[-1].closer_id == owner_id
+            return ownership if is_closer else raise_paid_count(ownership, checkpoint.request_id, checkpoint.sent_count)
+
+        await self._update_ownership(checkpoint, change)
+
+    async def _close_part(self, checkpoint: Checkpoint, may_take_over: Callable[[bool], bool]) -> tuple[bool, int]:
+        """Return whether this front end may write the close, and for how many tokens that pays."""
+        request_id, owner_id = checkpoint.request_id, _get_hold(checkpoint).owner_id
+
+        def change(ownership: Ownership) -> Ownership:
+            is_forced = may_take_over(checkpoint.sent_count >= ownership.get_end_count(request_id))
+            return close_part(ownership, request_id, owner_id, checkpoint.sent_count, is_forced)
+
+        ownership = await self._update_ownership(checkpoint, change)
+        if (part := ownership.find_part(request_id)) is None:  # A rollback of the store has lost it.
+            return True, checkpoint.sent_count
+        return part.closer_id == owner_id, ownership.get_end_count(request_id)
+
+    async def _update_ownership(self, checkpoint: Checkpoint, change: Callable[[Ownership], Ownership]) -> Ownership:
+        key, continuation = _get_hold(checkpoint), checkpoint.continuation
+        default = create_ownership(
+            continuation.first_request_id if continuation else checkpoint.request_id, key.owner_id
+        )
+        return await self._closes.owners.update_ownership(key.hold_id, key.request_digest, default, change)
+
+
+def _get_hold(checkpoint: Checkpoint) -> HoldKey:
+    assert checkpoint.hold
+    return checkpoint.hold
+
+
+async def _create_reversal(previous: LoggedRequest | None) -> RequestRecord | None:
     return create_reversal(previous)
 
 
 class _LostStream:
     def __init__(self, model: Model, checkpoint: Checkpoint, writer: LedgerWriter, auditor: Auditor) -> None:
+        self.sent_count = checkpoint.sent_count  # Of a held stream, its `Ownership` replaces this.
         self.claims = contextlib.ExitStack()  # On the drawn members, until their checks start.
         self._model = model
         self._checkpoint = checkpoint
@@ -102,9 +168,7 @@ class _LostStream:
         if previous is None or previous.record.is_interim:  # A draw depends on the member's stake.
             await self._writer.load_standings({each for attempt in attempts for each in attempt.ticket.member_ids})
         delivered = []
-        for attempt, credit in zip(
-            attempts, price_attempts(request, attempts, self._checkpoint.sent_count), strict=True
-        ):
+        for attempt, credit in zip(attempts, price_attempts(request, attempts, self.sent_count), strict=True):
             receipts = list(map(attempt.create_receipt, range(self._model.layout.block_count)))
             delivered.append(DeliveredAttempt(receipts, [credit] * len(receipts)))
         record = create_close(request.request_id, request.account_id, previous, delivered, self._draw_jobs, time.time())

@@ -7,7 +7,8 @@
 - The unreleased tokens of a convicted member are discarded and computed again. If the client has a part of them, the
   request fails.
 - An interim record is due every INTERIM_RECORD_INTERVAL_S, and FAILOVER_RECORD_DELAY_S after a failover or the end of
-  the output, so that checks do not wait for a long stream or a slow client.
+  the output, so that checks do not wait for a long stream or a slow client. A local stream has no other gateway that
+  could close it, so its tokens are recorded sooner, as far as the load allows.
 - A stream's last record charges the tokens that were sent. A buffered output is charged before it is sent.
 """
 
@@ -18,6 +19,7 @@ import itertools
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 
+from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import (
     ConvictedOutputError,
@@ -44,6 +46,7 @@ from shardex.gateway.scheduler.running.policy import (
     MAX_ATTEMPT_COUNT,
     RequestPolicy,
     RequestState,
+    compute_local_record_interval_s,
 )
 from shardex.ledger.records import RequestRecord
 from shardex.model.selection import SelectedToken, Selection
@@ -90,6 +93,9 @@ class Generation:
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
         self._billing: Billing | None = None  # From the start of `run` until the last record.
+        self._retained: tuple[Ticket, list[int]] | None = None  # The attempt whose members keep its tokens' caches.
+        self._is_local_record_due = False
+        self._recorded_count = -1  # The sent tokens at the latest interim record.
         self._renewal_task: asyncio.Task[None] | None = None  # While a fence has taken the reservation.
 
     def abort(self, error: ShardexError) -> None:
@@ -126,13 +132,17 @@ class Generation:
             await self._wait_for_sent_count(billing, release_capacity)
             await self._stop_interim_records()
             sink.report_failure(None)
-            sink.report_failure(await billing.commit_record(sink.sent_count, is_interim=False))
+            sink.report_failure(await self._charge_stream(billing))
             raise
         await self._wait_for_sent_count(billing, release_capacity)
         await self._stop_interim_records()
         if not sink.is_buffered:
-            return await billing.commit_record(sink.sent_count, is_interim=False)
+            return await self._charge_stream(billing)
         record = await self._charge_buffered_output(billing)
+        if self._retained:
+            sink.is_sent.add_done_callback(
+                lambda is_sent: self._add_prefix(sink.output_count if is_sent.result() else 0)
+            )
         if self._find_convicted_index() is not None:
             sink.report_failure(record)
             raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
@@ -166,6 +176,17 @@ class Generation:
             self._renewal_task.cancel()  # The last record reserves only its own cost.
         if self._record_task:
             await self._record_task
+
+    async def _charge_stream(self, billing: Billing) -> RequestRecord:
+        record = await billing.commit_record(self._sink.sent_count, is_interim=False)
+        self._add_prefix(self._sink.sent_count)
+        return record
+
+    def _add_prefix(self, paid_count: int) -> None:
+        """A reused position is discounted, so only those behind `paid_count` tokens may be."""
+        if self._retained and paid_count:
+            (ticket, token_ids), position_count = self._retained, len(self.request.prompt_token_ids) + paid_count - 1
+            self._chains.prefixes.add_prefix(self.request, ticket, token_ids[:position_count])
 
     async def _charge_buffered_output(self, billing: Billing) -> RequestRecord:
         """An abort before the record is sent to the store replaces it with one that charges nothing."""
@@ -298,7 +319,12 @@ class Generation:
             reservation_timer.cancel()
             if attempt.committed_count:
                 billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
-            self._chains.close_attempt(attempt, self.request, self.token_ids)
+            self._chains.close_attempt(attempt)
+        # A later turn would make a resumed job's member answer for the outputs that it inherited.
+        if attempt.ticket.is_retained and not attempt.ticket.is_resumed and error is None:
+            self._retained = attempt.ticket, (self.request.prompt_token_ids + self.token_ids)[: attempt.committed_count]
+            if self.request.batch_id:
+                self._chains.prefixes.add_prefix(self.request, *self._retained, is_paid=False)
         if not self.request.is_fully_verified and len(self.token_ids) > first_index:
             self._routes[first_index] = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)]
         if self._find_convicted_index() is not None:
@@ -368,6 +394,8 @@ class Generation:
             self._sink.start_attempt(attempt.ticket)
             is_bound = self._sink.is_buffered or self.request.selector or attempt.ticket.is_retained
             self._job.is_movable = not is_bound and len(self._routes) < MAX_ATTEMPT_COUNT // 4  # Faults need the rest.
+        if self._sink.is_local and not self._is_local_record_due:
+            self._schedule_local_record()
         self._sink.spare_s = self._job.compute_delivery_deadline_s(self.request.arrived_at_s) - get_monotonic_s()
         return self._sink.add_token(token_id, attempt.edge_digests)
 
@@ -465,12 +493,21 @@ class Generation:
             self._record_timer.cancel()
         self._record_timer = loop.call_later(delay_s, self._start_record, billing)
 
+    def _schedule_local_record(self) -> None:
+        if self._billing and not self._sink.is_buffered:
+            self._schedule_record(self._billing, compute_local_record_interval_s(self._chains.admission.running_count))
+        self._is_local_record_due = True
+
     def _start_record(self, billing: Billing) -> None:
         self._record_timer = None
         if self._record_task and not self._record_task.done():  # Its record lacks what has happened since it started.
             self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
             return
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        self._is_local_record_due = False
+        if self._sink.is_local and self._recorded_count < self._sink.sent_count < len(self.token_ids):
+            self._schedule_local_record()  # An acknowledgement may be late, and the next token too.
+        self._recorded_count = self._sink.sent_count
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
         self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))

@@ -14,9 +14,16 @@ MAX_FAILURE_COUNT = 8  # Attempts that fail without a token in between.
 # A neighbour may report a broken link before the gateway sees the member go, so one retry may reach it again.
 MAX_RESUMPTION_FAILURE_COUNT = 1
 INTERIM_RECORD_INTERVAL_S = 25.0  # Bounds what the loss of both scheduler and front end leaves unpaid.
+MIN_LOCAL_RECORD_INTERVAL_S = 1.0  # Of a stream whose front end is this process, so that one crash loses both.
+LOCAL_RECORDS_PER_S = 20  # A gateway's budget for the shorter intervals. The archive keeps every record.
 FAILOVER_RECORD_DELAY_S = 1.0  # A failed attempt's checks do not wait for a request that runs this much longer.
 
 AttemptT = TypeVar("AttemptT")
+
+
+def compute_local_record_interval_s(running_request_count: int) -> float:
+    interval_s = running_request_count / LOCAL_RECORDS_PER_S
+    return min(max(interval_s, MIN_LOCAL_RECORD_INTERVAL_S), INTERIM_RECORD_INTERVAL_S)
 
 
 class RequestState(enum.Enum):

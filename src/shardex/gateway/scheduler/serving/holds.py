@@ -23,7 +23,7 @@ MAX_HOLD_COUNTS = {HoldState.HELD: 256, HoldState.DELIVERED: 1024, HoldState.INT
 class Holds:
     def __init__(self) -> None:
         self.attached_count = self.evicted_count = 0
-        self._holds: dict[bytes, dict[int, Hold]] = {}  # By hold ID and choice index, until they are released.
+        self._holds: dict[bytes, dict[str, Hold]] = {}  # By hold ID and request ID, until they are released.
         self._sweep_count = 0
         # These have the holds that wait for a front end, oldest first.
         self._start_counts = collections.OrderedDict[Hold, int]()  # The sweep count when each began to wait.
@@ -33,15 +33,6 @@ class Holds:
     def count_held_streams(self) -> int:
         return sum(len(holds) for (state, _), holds in self._holds_by_manifest.items() if state is HoldState.HELD)
 
-    def is_superseded(self, opening: messages.OpenStream) -> bool:
-        """Return whether the client has more tokens from another stream, whose hold `opening` must not replace.
-
-        A paused front end that wakes may open a stream that its client has long since sent to another one.
-        """
-        assert opening.hold
-        hold = self.find_hold(opening.hold)
-        return hold is not None and hold.sent_count > (opening.continuation.paid_count if opening.continuation else 0)
-
     def create_hold(
         self,
         opening: messages.OpenStream,
@@ -49,25 +40,14 @@ class Holds:
         create_sink: Callable[[Outbox], MessageSink],
         on_done: Callable[[], None],
     ) -> Hold:
-        """It replaces a hold with the same key, such as that of an earlier part of a continued stream."""
+        """It replaces no other: a delayed opening may follow the one whose tokens the client has."""
         hold = Hold(opening, outbox, create_sink, self._handle_change, on_done)
-        if previous := self._holds.get(hold.key.hold_id, {}).get(hold.key.choice_index):
-            hold.replace_hold(previous)
-        self._holds.setdefault(hold.key.hold_id, {})[hold.key.choice_index] = hold
+        self._holds.setdefault(hold.key.hold_id, {})[hold.request_id] = hold
         return hold
 
-    def find_hold(self, key: messages.HoldKey) -> Hold | None:
-        return self.find_holds(key.hold_id, key.request_digest).get(key.choice_index)
-
-    def find_holds(self, hold_id: bytes, request_digest: bytes) -> dict[int, Hold]:
-        """Return those that a front end may attach to, now or once their tokens are counted, by choice index."""
-        holds = self._holds.get(hold_id, {}).items()
-        return {
-            index: hold
-            for index, hold in holds
-            if hold.key.request_digest == request_digest
-            and (hold.is_attachable or hold.machine.state is HoldState.ENDING)
-        }
+    def find_holds(self, hold_id: bytes, request_digest: bytes) -> list[Hold]:
+        holds = self._holds.get(hold_id, {}).values()
+        return [hold for hold in holds if hold.key.request_digest == request_digest and hold.is_attachable]
 
     def release_holds(self, hold_id: bytes) -> None:
         for hold in list(self._holds.get(hold_id, {}).values()):
@@ -111,6 +91,6 @@ class Holds:
             if len(holds := self._holds_by_account[state, hold.account_id]) > MAX_HOLD_COUNTS[state]:
                 next(iter(holds)).release()
         elif state is HoldState.RELEASED:
-            del self._holds[hold.key.hold_id][hold.key.choice_index]
+            del self._holds[hold.key.hold_id][hold.request_id]
             if not self._holds[hold.key.hold_id]:
                 del self._holds[hold.key.hold_id]

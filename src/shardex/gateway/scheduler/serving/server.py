@@ -10,9 +10,10 @@ import collections
 import contextlib
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
+from shardex.accounting.owners import Owners
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest, OversizedRequestError
@@ -20,6 +21,7 @@ from shardex.gateway.scheduler.admission.slots import NoSlotError
 from shardex.gateway.scheduler.engine import Engine
 from shardex.gateway.scheduler.serving.fair_share import FairShare
 from shardex.gateway.scheduler.serving.hold import Attachment
+from shardex.gateway.scheduler.serving.hold_owners import HoldOwners
 from shardex.gateway.scheduler.serving.holds import Holds
 from shardex.gateway.scheduler.serving.outbox import TickOutbox
 from shardex.gateway.scheduler.serving.refusal_shares import RefusalShares
@@ -70,6 +72,7 @@ class StreamServer(SchedulerStatus):
         node.metrics.add("refusals_total", "Streams that this scheduler refused.", lambda: refusals.total_count)
         node.metrics.add("refusals_share_total", "Those of a large account.", lambda: self._fair_share.refusal_count)
         self._holds = holds = Holds()
+        self._hold_owners = HoldOwners(Owners(node.registry.store), holds, node.node_id)
         node.metrics.add("held_streams", "Generations that wait for their client.", holds.count_held_streams)
         node.metrics.add("attached_streams_total", "Attachments to held streams.", lambda: holds.attached_count)
         node.metrics.add("evicted_holds_total", "Holds that gave way to a request.", lambda: holds.evicted_count)
@@ -92,20 +95,21 @@ class StreamServer(SchedulerStatus):
         elif isinstance(message, messages.FrontendHeartbeat):
             is_accepting = self._node.trust.has_lease and not self._is_refusing_remote_streams
             shares, lag_s = self.get_load_shares(), self.loop_meter.lag_s
-            frontend.add_reply(messages.HeartbeatReply(message.sequence, is_accepting, *shares, lag_s))
+            unconfirmed_at_s = self._engine.writer.get_unconfirmed_time_s()
+            frontend.add_reply(
+                messages.HeartbeatReply(message.sequence, is_accepting, *shares, lag_s, unconfirmed_at_s)
+            )
         elif isinstance(message, messages.OpenStream):
             self._open_stream(frontend, message)
         elif isinstance(message, messages.FindHolds):
             holds = self._holds.find_holds(message.hold_id, message.request_digest)
-            interrupted_indexes = [index for index, hold in holds.items() if hold.is_interrupted]
-            paid_counts = {index: hold.paid_count for index, hold in holds.items()}
-            frontend.send(messages.HoldsFound(message.stream_id, paid_counts, interrupted_indexes))
+            frontend.send(messages.HoldsFound(message.stream_id, [hold.describe_part() for hold in holds]))
         elif isinstance(message, messages.AttachStream):
             self._attach_stream(frontend, message)
         elif isinstance(message, messages.ReleaseHolds):
             self._holds.release_holds(message.hold_id)
         elif isinstance(message, messages.KeepEarlierRecord):
-            if hold := self._holds.find_hold(message.hold):
+            for hold in self._holds.find_holds(message.hold.hold_id, message.hold.request_digest):
                 hold.keep_earlier_record(message)
         elif owner := self._find_owner(frontend, message):
             sink = owner.sinks[message.stream_id]
@@ -119,6 +123,9 @@ class StreamServer(SchedulerStatus):
 
     async def close_stream(self, checkpoint: Checkpoint) -> RequestRecord | None:
         return await self._engine.close_stream(checkpoint)
+
+    def confirm_charge(self, request_id: str) -> None:
+        self._engine.writer.confirm_charge(request_id)
 
     def get_load_shares(self) -> tuple[dict[str, float], dict[str, float]]:
         return self._engine.admission.planner.step_shares, self._refusals.compute_shares()
@@ -176,20 +183,24 @@ class StreamServer(SchedulerStatus):
         create_sink = functools.partial(MessageSink, opening, self.create_request_id(), self._process_id)
         self.open_count += 1
         on_result: Callable[[], None]
-        if opening.hold and not self._holds.is_superseded(opening):
+        confirm_owner = None
+        if opening.hold:
             hold = self._holds.create_hold(opening, frontend, create_sink, self._count_ended_stream)
             assert hold.sink
             sink, frontend.sinks[opening.stream_id], on_result = hold.sink, hold.latest, hold.close_sink_if_due
+            if opening.continuation:
+                confirm_owner = functools.partial(self._hold_owners.start_continuation, hold)
         else:
             frontend.sinks[opening.stream_id] = sink = create_sink(frontend)
             on_result = functools.partial(self._remove_if_done, frontend, sink)
         peer_id = frontend.channel.peer_id
+        sink.is_local = peer_id == self._node.node_id
         if self._node.trust.is_service_revoked(peer_id):
             error, kind = UnavailableError(f"the gateway node_id={peer_id} is revoked"), FailureKind.ORDINARY
         elif self._is_refusing_remote_streams and peer_id != self._node.node_id:
             error, kind = UnavailableError("the gateway is stopping"), FailureKind.TEMPORARY
         elif manifest := self._node.registry.get_manifest(opening.manifest_id):
-            self._start_generation(sink, opening, manifest, on_result)
+            self._start_generation(sink, opening, manifest, on_result, confirm_owner)
             return
         else:
             error, kind = UnavailableError(f"manifest_id={opening.manifest_id} is not known yet"), FailureKind.TEMPORARY
@@ -197,15 +208,23 @@ class StreamServer(SchedulerStatus):
         on_result()
 
     def _attach_stream(self, frontend: _Frontend, message: messages.AttachStream) -> None:
-        hold = self._holds.find_hold(message.hold)
-        if hold and hold.is_attachable and not self._node.trust.is_service_revoked(frontend.channel.peer_id):
-            frontend.sinks[message.stream_id] = hold.attach_frontend(frontend, message.stream_id)
-            self._holds.attached_count += 1
+        key, is_revoked = message.hold, self._node.trust.is_service_revoked(frontend.channel.peer_id)
+        holds = self._holds.find_holds(key.hold_id, key.request_digest)
+        hold = next((each for each in holds if each.request_id == message.request_id), None)
+        if hold and not is_revoked and (attachment := hold.add_attachment(frontend, message)):
+            frontend.sinks[message.stream_id] = attachment
+            is_local = frontend.channel.peer_id == self._node.node_id
+            start_task(self._hold_owners.attach_frontend(hold, attachment, key.owner_id, is_local))
         else:
             frontend.send(messages.FenceStream(message.stream_id))
 
     def _start_generation(
-        self, sink: MessageSink, opening: messages.OpenStream, manifest: VerifiedManifest, on_result: Callable[[], None]
+        self,
+        sink: MessageSink,
+        opening: messages.OpenStream,
+        manifest: VerifiedManifest,
+        on_result: Callable[[], None],
+        confirm_owner: Callable[[], Awaitable[None]] | None,
     ) -> None:
         selector = None
         if options := opening.selector:
@@ -223,6 +242,10 @@ class StreamServer(SchedulerStatus):
             sink.report_start,
             opening.continuation,
             get_monotonic_s() - opening.age_s,
+            confirm_owner=confirm_owner,
+            prepaid_credit=opening.prepaid_credit,
+            batch_id=opening.batch_id,
+            earlier_records=sink.earlier_records,
         )
         self._refusals.add_request(manifest.manifest_id)
         was_moving = self._engine.is_changing_owner(manifest)  # The move may end before a refusal is recorded.

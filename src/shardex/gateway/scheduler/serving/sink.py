@@ -40,6 +40,7 @@ class MessageSink:
         self.machine = StateMachine(SCHEDULER_TRANSITIONS, SchedulerState.GENERATING)
         self.stream_id = opening.stream_id
         self.is_buffered = opening.is_buffered
+        self.is_local = False
         self.spare_s = math.inf
         self.sent_count = self.released_count = self.output_count = 0
         self.has_convicted_tokens: Callable[[], bool] | None = None
@@ -55,7 +56,9 @@ class MessageSink:
         self._stop_token_ids = frozenset(opening.stop_token_ids)
         self._may_withhold_tokens = opening.may_withhold_tokens
         self._token_count = self._written_count = self._discard_count = 0
+        self.earlier_records: asyncio.Event | None = None
         if continuation := opening.continuation:
+            self.earlier_records = None if continuation.is_recorded else asyncio.Event()
             self._token_count = self._written_count = self.sent_count = len(continuation.token_ids)
             self.released_count = continuation.released_count
         self._is_stopped = self._is_withholding_calls = self._is_result_sent = self._has_sent_tokens = False
@@ -189,6 +192,8 @@ class MessageSink:
             case messages.OutputReady() if self.is_ready:
                 self.output_count = message.token_count
                 self.is_ready.set()
+            case messages.EarlierPartsRecorded() if self.earlier_records:
+                self.earlier_records.set()
             case messages.StopStream():
                 self._is_stopped |= message.discard_count == self._discard_count
             case messages.StreamProgress():
