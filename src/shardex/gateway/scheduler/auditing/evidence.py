@@ -113,7 +113,7 @@ class RouteEvidence:
                 task.cancel()
         if errors:
             raise errors[0]
-        if edge_index == len(self.receipts) and not (self._read_edge or self.has_saved_first_edge):
+        if edge_index not in self.receipts and not (self._read_edge or self.has_saved_first_edge):
             self.has_saved_first_edge = await self._load_saved_edge(0) is not None
         return None
 
