@@ -12,6 +12,7 @@ import json
 import sys
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import torch
 
@@ -51,6 +52,7 @@ def main() -> None:
     parser.add_argument("--job-count", type=int, default=4, help="per search")
     parser.add_argument("--step-count", type=int, default=200, help="of each search")
     parser.add_argument("--wire-dtype", choices=["int16", "float32"], default="int16")
+    parser.add_argument("--output", type=Path, help="a file for the last search's jobs and outputs")
     arguments = parser.parse_args()
     model, conviction_count = Model(arguments.model_directory, arguments.wire_dtype, "float32", arguments.step_count), 0
     for seed, index, family in itertools.product(arguments.seeds, arguments.block_indices, arguments.families):
@@ -58,6 +60,8 @@ def main() -> None:
         jobs = model.create_job_source(index, family, np.random.default_rng(seed))(arguments.job_count)
         for is_per_position in (False, True):
             claims = [(job, align_drift(model, block, job, is_per_position)) for job in jobs]
+            if arguments.output:
+                arguments.output.write_bytes(msgspec.msgpack.encode(claims))
             verdicts = judge_jobs(block, claims)
             result = {"seed": seed, "block_index": index, "family": family, "is_per_position": is_per_position}
             result["conviction_count"] = count = sum(each.is_mismatch for each in verdicts)

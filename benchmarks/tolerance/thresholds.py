@@ -30,7 +30,7 @@ from benchmarks.tolerance.cancellation import (
 )
 from benchmarks.tolerance.inputs import Model
 from benchmarks.tolerance.members import TransformersBlock
-from shardex.audit import conditioning
+from shardex.audit import conditioning, judge
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
 from shardex.model.execution.drift import NoisyMatmul
@@ -46,6 +46,7 @@ SEARCH_NORM_ERROR = 0.014
 GROUP_DTYPE = np.dtype([("scale", "<f4"), ("codes", "<i2", GROUP_SIZE)])
 WEAKENINGS = {
     "score_test": mock.patch.object(conditioning, "SCORE_ERROR_WEIGHT", 0),
+    "alignment": mock.patch.object(judge, "compute_alignment_factor", lambda _: 0.0),
     "shared_noise": mock.patch.object(
         NoisyMatmul, "multiply_weights", lambda matmul, left, multiply, _: matmul._apply_product(left, multiply)
     ),
@@ -242,12 +243,12 @@ def main() -> None:
     parser.add_argument("--repeat-count", type=int, default=1, help="of the first row")
     parser.add_argument("--linear", action="store_true", help="seek no threshold")
     parser.add_argument("--max-score-error", type=float, default=math.inf, help="of the attacked attention scores")
-    parser.add_argument("--weaken", choices=WEAKENINGS, help="remove one defense from the judge")
+    parser.add_argument("--weaken", nargs="*", choices=WEAKENINGS, default=[], help="remove defenses from the judge")
     parser.add_argument("--output", type=Path, help="a file for the last search's jobs and outputs")
     arguments = parser.parse_args()
     model, conviction_count = Model(arguments.model_directory, kv_dtype=arguments.kv_dtype), 0
-    if arguments.weaken:
-        WEAKENINGS[arguments.weaken].start()
+    for name in arguments.weaken:
+        WEAKENINGS[name].start()
     for seed in arguments.seeds:
         claims = search_claims(model, arguments, seed)
         if arguments.output:

@@ -18,4 +18,4 @@ a span, and [its members are then witnessed](span-tolerance-delays-conviction.md
 supplies it or an operator decides; none of 460 natural spans was unverified.
 
 **Tests.** `test_screen_of_a_prompt_with_many_ties_is_decided` in `tests/audit/test_expert_routing.py`, and
-`test_span_without_a_verdict_is_not_paid_until_its_edge_arrives` in `tests/gateway/test_disputes.py`.
+`test_span_without_a_verdict_is_not_paid_and_suspends_nobody` in `tests/gateway/test_disputes.py`.

@@ -8,7 +8,7 @@ from huggingface_hub import snapshot_download
 from tokenizers import Tokenizer
 
 from shardex.audit.auditability import select_auditable_contract
-from shardex.audit.judge import judge_jobs
+from shardex.audit.judge import create_verdict, judge_jobs
 from shardex.audit.policy import select_outcome
 from shardex.errors import InvalidInputError
 from shardex.ledger.records import Outcome
@@ -59,6 +59,13 @@ def test_large_query_and_key_biases_get_float32(tmp_path, layer_index):
     manifest, tensors = open_auditable_model(tmp_path, "int16")
     assert manifest.contract.get_kv_dtype() == "float32"
     assert judge_chain(manifest, tensors, PROMPT_IDS) == DECIDED_OUTCOMES
+
+
+def test_small_error_passes_although_its_tolerance_could_not_convict():
+    scores, floor = np.array([1e-3, 0.05]), 1e-4
+    assert select_outcome(create_verdict(scores[:1], np.array([0.2]), floor, 0)) == Outcome.PASSED
+    assert select_outcome(create_verdict(scores[1:], np.array([0.2]), floor, 0)) == Outcome.UNDECIDED
+    assert select_outcome(create_verdict(scores[:1], np.array([np.inf]), floor, 0)) == Outcome.UNDECIDED
 
 
 def test_model_that_float32_leaves_undecided_is_refused(tmp_path):

@@ -13,6 +13,7 @@ from benchmarks.tolerance.honest import measure_family
 from benchmarks.tolerance.inputs import EXPERT_FAMILIES, FAMILIES, Model
 from benchmarks.tolerance.thresholds import WEAKENINGS
 from shardex.audit import judge
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
 from tests.model.checkpoints import write_standin_like
@@ -81,7 +82,7 @@ def test_framing_by_a_softmax_threshold(smollm2, monkeypatch, kv_dtype):
     monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype(kv_dtype))
     block = create_block(smollm2, 4)
     assert all(verdict.has_unverified_token and not verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
-    with WEAKENINGS["score_test"], WEAKENINGS["shared_noise"]:
+    with WEAKENINGS["score_test"], WEAKENINGS["shared_noise"], WEAKENINGS["alignment"]:
         assert any(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
 
 
@@ -91,9 +92,21 @@ def test_framing_by_repeated_rows(smollm2, monkeypatch):
     claims = msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]])
     monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype("float32"))
     block = create_block(smollm2, 2)
-    ratio = measure_max_ratio(block, claims)
-    with WEAKENINGS["shared_noise"]:
-        assert 0 < ratio < 0.5 < measure_max_ratio(block, claims)
+    with WEAKENINGS["alignment"]:
+        ratio = measure_max_ratio(block, claims)
+        with WEAKENINGS["shared_noise"]:
+            assert 0 < ratio < 0.5 < measure_max_ratio(block, claims)
+
+
+def test_framing_by_an_input_that_is_aligned_with_the_drift(smollm2, monkeypatch):
+    """The file holds a job from `python -m benchmarks.tolerance.alignment MODEL --block-indices 1 --output FILE`."""
+    content = Path(__file__).with_name("aligned-drift.msgpack").read_bytes()
+    claims = msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]])
+    monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype("float32"))
+    block = Block(smollm2.manifest, 1, smollm2.tensors)
+    assert not any(verdict.is_mismatch or verdict.has_unverified_token for verdict in judge.judge_jobs(block, claims))
+    with WEAKENINGS["alignment"]:
+        assert all(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
 
 
 @pytest.mark.parametrize("block_index", [0, 1])

@@ -330,6 +330,21 @@ async def test_span_of_a_resumed_job_scores_no_inherited_row(model):
         assert verdict.is_mismatch == is_mismatch
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="span-tolerance-pair: a span has 10 times the floor")
+async def test_span_rejects_every_error_that_convicts_its_first_block(tmp_path):
+    write_standin(tmp_path, "tiny", 0)
+    first = Case(model := open_model(tmp_path, 4, "int16"), FIRST)
+    (output,) = Block(first.manifest, FIRST, CHEATS["int12_mlp"](first.tensors, 0)).replay([first.job])
+    if not first.judge(output).is_mismatch:
+        raise ValueError("12-bit weights do not convict block 0")
+    last = Case(model, MIDDLE, replace(first.job, payload=output))
+
+    async def replay(block_index, *arguments):
+        return replay_job((first, last)[block_index].block, *arguments)
+
+    assert (await judge_span_states(replay, first.manifest, range(2), first.job, last.output)).is_mismatch
+
+
 def test_version_1_evidence_allows_either_token_of_a_tie(model):
     manifest, tensors = model
     weights = np.tile(tensors["lm_head.weight"][:512], (2, 1))

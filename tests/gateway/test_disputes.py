@@ -88,15 +88,16 @@ async def test_restarted_gateway_witnesses_the_jobs_that_no_gateway_has_witnesse
 
 
 @simulate
-async def test_span_without_a_verdict_is_not_paid_until_its_edge_arrives(harness, gateway):
+async def test_span_without_a_verdict_is_not_paid_and_suspends_nobody(harness, gateway):
     harness.judges.judge_span = mock.AsyncMock(return_value=Verdict(False, True, 1.0, "ill-conditioned"))
     harness.withhold_edge(2)
-    await gateway.run_request("b")
-    await asyncio.sleep(SUSPENSION_DURATION_S + 10)
-    assert await harness.list_ids("disputes") == ["b", "c"]
-    harness.members[2].withheld_indices, gateway.members[2].session_key = set(), b"reconnected"
-    await asyncio.sleep(3)
-    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], [])
+    request = await gateway.run_request("b")
+    await asyncio.sleep(SUSPENSION_DURATION_S / 2)
+    assert (await harness.list_unresolved_ids(), gateway.list_paused_ids()) == ([], [])
+    assert [member.is_witnessed for member in gateway.members] == [False, True, True, False]
+    with mock.patch.object(accounts, "SETTLEMENT_AGE_S", 1):
+        await asyncio.sleep(65)
+    assert await describe_request(harness, request) == (True, ["settled", "pending", "pending", "settled"])
 
 
 @simulate

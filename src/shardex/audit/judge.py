@@ -15,7 +15,7 @@ from shardex.audit.conditioning import SKETCH_SIZE, ReferenceTrace
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.expert_gaps import judge_expert_gaps
 from shardex.audit.routing import MAX_TIE_GAP, ClaimedRouter, PinnedRouter, RoutingClaim, read_routing_claim
-from shardex.audit.score import compute_token_scores
+from shardex.audit.score import compute_token_scores, project_errors
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
@@ -252,7 +252,7 @@ def _judge_adaptively(
     reference = block.compute_reference(states.astype(REFERENCE_DTYPE), np.matmul, router, first_position, trace)
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)
-    drift = Drift(contract.drift_bound, seed)
+    drift, aligned_squares = Drift(contract.drift_bound, seed), np.zeros(len(scores))
     for run_index, bias_sign in enumerate(BIAS_SIGNS):
         if not find_outliers(scores, tolerances).any():
             break  # Tolerances only grow, so further runs cannot convict.
@@ -266,11 +266,28 @@ def _judge_adaptively(
         decided_count = trace.count_stable_positions()
         tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
-        early_tolerances = _compute_early_tolerances(tolerances, float(trace.errors.max()), run_index + 1)
+        aligned_squares += np.square(project_errors(noisy, claimed, reference, inputs, block.layout.is_output_rounded))
+        aligned = compute_alignment_factor(block) * np.sqrt(aligned_squares / len(BIAS_SIGNS))
+        # The member chooses that direction, so it leaves a token unverified only if it explains a gross error.
+        is_explained = (scores > MAX_TOLERANCE) & (scores <= aligned)
+        tolerances = np.maximum(tolerances, np.where(is_explained, aligned, np.minimum(aligned, MAX_TOLERANCE)))
+        early_tolerances = _compute_early_tolerances(
+            np.maximum(tolerances, aligned), float(trace.errors.max()), run_index + 1
+        )
         if ((scores > early_tolerances) & find_outliers(scores, tolerances)).any():
             scores = np.where(scores > early_tolerances, scores, 0)
             break
     return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
+
+
+def compute_alignment_factor(block: Block) -> float:
+    """Return the largest ratio of a member's error in one direction to the RMS of the noise in that direction.
+
+    An input that is fitted to a member's drift makes the errors of a position's N product elements add up, which is
+    at most sqrt(N) times their independent sum. A noisy run has at least two such sums.
+    """
+    architecture, layers = block.manifest.architecture, block.manifest.blocks[block.block_index].layers
+    return math.sqrt(architecture.count_parameters(layers) / architecture.hidden_size / 2)
 
 
 def _compute_early_tolerances(tolerances: Array, norm_error: float, run_count: int) -> Array:
@@ -299,7 +316,9 @@ def create_verdict(scores: Array, tolerances: Array, floor: float, first_positio
         row = int(is_outlier.argmax())
         reason = f"position {first_position + row} has score={scores[row]:.3g}, above tolerance={tolerances[row]:.3g}"
         return Verdict(True, False, max_score, reason)
-    if (is_unverified := (tolerances > MAX_TOLERANCE) & (scores > floor)).any():
+    # A tolerance above MAX_TOLERANCE still passes a score of the size of the noise that MAX_TOLERANCE allows.
+    max_scores = np.where(np.isinf(tolerances), floor, MAX_TOLERANCE / TOLERANCE_FACTOR)
+    if (is_unverified := (tolerances > MAX_TOLERANCE) & (scores > max_scores)).any():
         row = int(is_unverified.argmax())
         reason = f"position {first_position + row} is ill-conditioned: tolerance={tolerances[row]:.3g}"
         return Verdict(False, True, max_score, reason)

@@ -262,8 +262,14 @@ class CheckPolicy:
             self._set_outcome(span, outcome)
         else:
             yield WitnessMembers(span)
-            if verdict.is_mismatch or verdict.has_unverified_token:  # Its blocks alone may get a verdict.
+            is_suspected = not self._suspended_indices.isdisjoint(span)  # A longer span did not match.
+            if verdict.is_mismatch or (verdict.has_unverified_token and is_suspected):
                 yield from self._suspend_members(span)
+            elif verdict.has_unverified_token:
+                for index in sorted(set(span) - self._outcomes.keys()):
+                    yield SetUndecided(index, True)
+                    self._pending_indices.discard(index)
+                    self._outcomes[index] = Outcome.UNDECIDED
             else:
                 self._set_outcome(span, Outcome.SPAN_PASSED)
         if verdict.has_unverified_token and span.start and span.start - 1 not in self._outcomes:

@@ -1,5 +1,6 @@
 """The distance between two outputs of a job. docs/tolerance.md explains the metric."""
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -27,8 +28,7 @@ def compute_token_scores(claimed: Array, reference: Array, inputs: Array, rounde
     non-finite value, or one that overflows, scores infinity. The first `rounded_count` of `claimed` and
     `reference` were decoded from int16, so the error of that rounding is allowed in full.
     """
-    row_count = max(1, _MAX_TILE_VALUE_COUNT // reference.shape[1])
-    tiles = [slice(start, start + row_count) for start in range(0, max(1, len(reference)), row_count)]
+    tiles = _list_tiles(reference)
     return np.concatenate(
         [_compute_tile_scores(claimed[tile], reference[tile], inputs[tile], rounded_count) for tile in tiles]
     )
@@ -36,6 +36,35 @@ def compute_token_scores(claimed: Array, reference: Array, inputs: Array, rounde
 
 @np.errstate(all="ignore")
 def _compute_tile_scores(claimed: Array, reference: Array, inputs: Array, rounded_count: int) -> Array:
+    excess, scale = _compute_excess(claimed, reference, inputs, rounded_count)
+    scores: Array = np.sqrt(np.vecdot(excess, excess) / reference.shape[1])
+    # An untrusted reference can make the scale overflow, which would turn every error into 0.
+    scores[np.isnan(scores) | np.isinf(scale.max(1))] = np.inf
+    return scores
+
+
+@np.errstate(all="ignore")
+def project_errors(noisy: Array, claimed: Array, reference: Array, inputs: Array, rounded_count: int) -> Array:
+    """Return, per row, the part of the error of `noisy` that has the direction of that of `claimed`, as a score.
+
+    It is 0 for a row of `claimed` without an error, or with a non-finite one.
+    """
+    projections = []
+    for tile in _list_tiles(reference):
+        excess, scale = _compute_excess(claimed[tile], reference[tile], inputs[tile], rounded_count)
+        directions = np.copysign(excess, claimed[tile] - reference[tile]) / np.linalg.norm(excess, axis=1)[:, None]
+        projections.append(np.vecdot(directions, (noisy[tile] - reference[tile]) / scale))
+    scores: Array = np.nan_to_num(np.concatenate(projections), posinf=0, neginf=0) / math.sqrt(reference.shape[1])
+    return scores
+
+
+def _list_tiles(rows: Array) -> list[slice]:
+    row_count = max(1, _MAX_TILE_VALUE_COUNT // rows.shape[1])
+    return [slice(start, start + row_count) for start in range(0, max(1, len(rows)), row_count)]
+
+
+def _compute_excess(claimed: Array, reference: Array, inputs: Array, rounded_count: int) -> tuple[Array, Array]:
+    """Return each element's error beyond its allowance, divided by its scale, and that scale."""
     channel_count = reference.shape[1]
     allowance = np.maximum(np.abs(inputs), np.abs(reference))
     allowance *= _ROUNDING_ALLOWANCE
@@ -47,10 +76,7 @@ def _compute_tile_scores(claimed: Array, reference: Array, inputs: Array, rounde
     scale = np.abs(reference - inputs)
     scale += np.sort(scale)[:, channel_count // 2, None] + _MIN_SCALE
     excess /= scale
-    scores: Array = np.sqrt(np.vecdot(excess, excess) / channel_count)
-    # An untrusted reference can make the scale overflow, which would turn every error into 0.
-    scores[np.isnan(scores) | np.isinf(scale.max(1))] = np.inf
-    return scores
+    return excess, scale
 
 
 def are_scores_within(

@@ -35,7 +35,8 @@ class Outcome(enum.IntEnum):
     EXCUSED = 3  # No verdict and no blame: the job is paid, unless a conviction voids it.
     SPAN_PASSED = 4  # A replay of several blocks matched. The job is paid, but does not count as a passed check.
     SUSPENDED = 5  # A replay of several blocks did not match. The member's suspension now holds the credit.
-    UNDECIDED = 6  # The judge could not tell a wrong output from rounding. A row in the registry now holds the credit.
+    # The judge could not tell a wrong output from rounding. The ledger stores SUSPENDED: the registry holds the credit.
+    UNDECIDED = 6
 
 
 class JobRecord(Struct, array_like=True, gc=False):

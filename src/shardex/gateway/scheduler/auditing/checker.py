@@ -139,7 +139,8 @@ class Checker:
         self.outcome_counts[outcome] += 1
         if outcome != Outcome.PASSED:
             logger.info("check of member_id=%s ended as %s", receipt.member_id, outcome.name)
-        self._writer.resolve(Resolution(*get_check_id(receipt), outcome), has_suspension_check)
+        stored_outcome = Outcome.SUSPENDED if outcome == Outcome.UNDECIDED else outcome
+        self._writer.resolve(Resolution(*get_check_id(receipt), stored_outcome), has_suspension_check)
 
     def get_check_age_s(self, job: JobRecord) -> float:
         """Return the time since the draw of `job`, or 0 once no verdict is due."""
