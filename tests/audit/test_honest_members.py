@@ -105,8 +105,7 @@ def test_framing_by_an_input_that_is_aligned_with_the_drift(smollm2, monkeypatch
     monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype("float32"))
     block = Block(smollm2.manifest, 1, smollm2.tensors)
     assert not any(verdict.is_mismatch or verdict.has_unverified_token for verdict in judge.judge_jobs(block, claims))
-    with WEAKENINGS["alignment"]:
-        assert all(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims))
+    assert all(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims, allows_alignment=False))
 
 
 @pytest.mark.parametrize("block_index", [0, 1])

@@ -9,7 +9,8 @@ from shardex.ledger.receipt import SignedReceipt, compute_digest, verify_receipt
 from shardex.manifest.schema import SignedManifest
 from shardex.model.job import JobInput
 
-EVIDENCE_FORMAT_VERSION = 2  # Version 1 differs only for mixtures of experts; see `routing_digests.py`.
+# Version 1 differs for mixtures of experts (see `routing_digests.py`), and in the tolerance of `judge_jobs`.
+EVIDENCE_FORMAT_VERSION = 2
 _DIGEST_SIZE_BYTES = 32
 _HASHED_PART_SIZE_BYTES = 1 << 20
 

@@ -51,10 +51,12 @@ def judge_jobs(
     claims: Sequence[tuple[JobInput, bytes]],
     has_exact_tokens: bool = True,
     on_suspicion: SuspicionCallback = lambda _: None,
+    allows_alignment: bool = True,
 ) -> list[Verdict]:
     """Return one verdict per (job, claimed output). Both may be arbitrary; `block` must have no injected drift.
 
     `has_exact_tokens` is False for version 1 receipts, which allow either token of a near tie.
+    `allows_alignment` is False for version 1 evidence files, whose judge had no tolerance for aligned drift.
     """
     if block.drift:
         raise ValueError(f"the judge needs a block with drift=0, not drift={block.drift}")
@@ -65,7 +67,7 @@ def judge_jobs(
         block.compute_states([job for (job, _), verdict in zip(claims, verdicts, strict=True) if not verdict])
     )
     return [
-        verdict or _judge_job(block, *part, next(replays), has_exact_tokens, on_suspicion)
+        verdict or _judge_job(block, *part, next(replays), has_exact_tokens, on_suspicion, allows_alignment)
         for part, verdict in zip(parts, verdicts, strict=True)
     ]
 
@@ -97,7 +99,7 @@ def judge_states(block: Block, job: JobInput, edge: bytes) -> Verdict:
     """
     prefix, output = block.layout.split_edge(job, edge, block.layout.count_positions(job.payload))
     routing, states = read_routing_claim(block.layout, job, prefix, output), block.layout.read_output_states(output)
-    return _judge_adaptively(block, job, states, 0, routing, lambda _: None, REFERENCE_DTYPE)
+    return _judge_adaptively(block, job, states, 0, routing, lambda _: None, noisy_dtype=REFERENCE_DTYPE)
 
 
 def replay_job(block: Block, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None = None) -> bytes:
@@ -185,6 +187,7 @@ def _judge_job(
     replayed: Array,
     has_exact_tokens: bool,
     on_suspicion: SuspicionCallback,
+    allows_alignment: bool = True,
 ) -> Verdict:
     claimed = block.layout.read_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
@@ -207,9 +210,9 @@ def _judge_job(
         # One token convicts. It needs no later position, and no other output of the last layer, so it is tried first.
         row = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE)))
         routing = read_routing_claim(block.layout, job, prefix, output)
-        verdict = _judge_adaptively(block, job, claimed[: row + 1], row, routing, on_suspicion)
+        verdict = _judge_adaptively(block, job, claimed[: row + 1], row, routing, on_suspicion, allows_alignment)
         if not verdict.is_mismatch and len(claimed) > 1:
-            verdict = _judge_adaptively(block, job, claimed, 0, routing, on_suspicion)
+            verdict = _judge_adaptively(block, job, claimed, 0, routing, on_suspicion, allows_alignment)
     if verdict.is_mismatch:
         return verdict
     verdict = gap_verdict if gap_verdict.has_unverified_token else verdict
@@ -240,6 +243,7 @@ def _judge_adaptively(
     first_row: int,
     routing: RoutingClaim,
     on_suspicion: SuspicionCallback,
+    allows_alignment: bool = True,
     noisy_dtype: FloatDtype = VALUE_DTYPE,
 ) -> Verdict:
     """Judge the output rows from `first_row` to `len(claimed)` against a float64 reference and noisy runs."""
@@ -267,7 +271,7 @@ def _judge_adaptively(
         tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
         aligned_squares += np.square(project_errors(noisy, claimed, reference, inputs, block.layout.is_output_rounded))
-        aligned = compute_alignment_factor(block) * np.sqrt(aligned_squares / len(BIAS_SIGNS))
+        aligned = allows_alignment * compute_alignment_factor(block) * np.sqrt(aligned_squares / len(BIAS_SIGNS))
         # The member chooses that direction, so it leaves a token unverified only if it explains a gross error.
         is_explained = (scores > MAX_TOLERANCE) & (scores <= aligned)
         tolerances = np.maximum(tolerances, np.where(is_explained, aligned, np.minimum(aligned, MAX_TOLERANCE)))

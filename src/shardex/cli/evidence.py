@@ -58,7 +58,9 @@ def run_verify(
     else:
         block = _find_local_block(manifest.content, receipt.block_index)
     claim = convert_digests(block, evidence.create_job_input(), evidence.output, receipt.token_count)
-    (verdict,) = judge_jobs(block, [claim], has_exact_tokens=bool(receipt.salt))
+    (verdict,) = judge_jobs(
+        block, [claim], has_exact_tokens=bool(receipt.salt), allows_alignment=file.format_version > 1
+    )
     _print_result(manifest, evidence.signed_receipt, verdict, is_json)
     if not verdict.is_mismatch:
         raise VerificationError(f"{evidence_path} does not prove a wrong output: score={verdict.score:.3g}")
