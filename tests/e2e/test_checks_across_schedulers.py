@@ -6,6 +6,7 @@ import os
 import signal
 from pathlib import Path
 
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import ShardexError
 from shardex.testing.behaviors.job_log import read_entries
@@ -17,7 +18,7 @@ BODY = {"model": "standin-0", "prompt": [5, 6], "max_tokens": 1}
 TAKEOVER_TIMEOUT_S = 10
 
 
-async def test_takeover_gives_no_job_to_a_member_with_an_open_check(start_cluster):
+async def test_takeover_gives_only_its_reserve_to_a_member_with_an_open_check(start_cluster):
     cluster = await start_cluster(member_count=4, gateway_count=3, behaviors=((1, "skip=1"), (3, CONTROL_BEHAVIOR)))
     registry, members, (replica,) = cluster.registry, cluster.list_nodes(Role.MEMBER), cluster.list_nodes(Role.REPLICA)
     (cheater,) = [node for node in members if node.behavior == "skip=1"]
@@ -29,15 +30,20 @@ async def test_takeover_gives_no_job_to_a_member_with_an_open_check(start_cluste
         try:
             response = await client.post_json("/v1/completions", BODY)  # A member's first job is always drawn.
             os.kill(scheduler.pid, signal.SIGKILL)
+
+            async def send_request():
+                with contextlib.suppress(ShardexError):
+                    return await client.post_json("/v1/completions", BODY)
+
+            await wait_until(send_request, 60)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(TAKEOVER_TIMEOUT_S):
                     while True:
-                        with contextlib.suppress(ShardexError):
-                            await client.post_json("/v1/completions", BODY)
+                        await send_request()
                         await asyncio.sleep(0.1)
             await registry.refresh()
             assert registry.ownership.get_scheduler_id(cheater.id) != scheduler_id
-            assert len(read_entries(Path(cheater.data_dir))) == 1
+            assert 1 < len(read_entries(Path(cheater.data_dir))) <= 1 + MIN_WINDOW_JOB_COUNT
         finally:
             os.kill(replica.pid, signal.SIGCONT)
 
