@@ -99,7 +99,7 @@ class Simulation:
         services = [SimpleNamespace(address=NodeAddress(each, "host", 1)) for each in replicas]
         self.registry = registry = mock.Mock(list_services=lambda _: services)
         registry.list_current_manifests = manifests.values
-        registry.declined_blocks = SimpleNamespace(rows={})
+        registry.declined_blocks, registry.undecided_jobs = SimpleNamespace(rows={}), SimpleNamespace(rows={})
         module = "shardex.gateway.scheduler.auditing.judges"
         monkeypatch.setattr("shardex.registry.replicas._list_stored_holders", lambda _, *key: list(holder_ids[key]))
         monkeypatch.setattr(f"{module}.ConnectionPool", lambda *_: mock.Mock(connections=replicas))

@@ -34,7 +34,7 @@ async def test_search_for_the_cause_of_an_inadmissible_output_moves_upstream(
         return mock.Mock(Verdict, is_mismatch=receipt.member_id == wrong_id)
 
     members, judged_ids = {each: MemberState(each) for each in MEMBER_IDS}, []
-    checker = Checker(mock.Mock(get_member=members.get), *[mock.Mock()] * 7, tmp_path)
+    checker = Checker(mock.Mock(get_member=members.get), *[mock.Mock()] * 7, tmp_path, mock.Mock())
     checker._judge_job = judge_job
     ticket = Ticket(bytes(16), "manifest", 1, 10, Sampling(), MEMBER_IDS, [], [])
     await checker.judge_rejected_job(2, CommittedAttempt(mock.Mock(), ticket, 1, [], read_edge))

@@ -14,6 +14,7 @@ async def test_health_names_a_store_node_until_it_answers(shared_etcd_cluster, e
     addresses = [stopped_address, *(address.client_address for address in shared_etcd_cluster.addresses[1:])]
     store = open_store("etcd://" + ",".join(addresses), shared_etcd_cluster.cluster.credentials, 60)
     node = mock.Mock(store=store, **{"registry.list_current_manifests.return_value": [], "registry.outages.rows": {}})
+    node.registry.undecided_jobs.rows = {}
     prober = mock.Mock(unresponsive_ids=set(), responses={})
     scheduler = mock.Mock(get_replica_prober=lambda: prober, is_store_failing=lambda: False)
     monitor = HealthMonitor(node, scheduler, list)
