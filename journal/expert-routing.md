@@ -9,8 +9,8 @@ by tens of percent and later positions through attention. The judge's noisy runs
 | Blend two experts across a near tie | Not built. The function becomes continuous, but its tokens are no longer those of transformers. |
 | Excuse the rows after a near tie | Not built for blocks: near ties are so common that a cheater would be excused within a few positions. |
 | Search for the flips from the outputs | Not built. The last block has no outputs for the prompt, so a conviction must exclude every subset of its near ties, at one pass each. |
-| Send the choices | Not built. The last block has no rows to carry those of the prompt. |
-| Send an XOR digest of the choices per layer | Chosen. |
+| Send the choices | Rejected at first, since the last block has no rows to carry those of the prompt. [Chosen later](#naming-the-experts). |
+| Send an XOR digest of the choices per layer | Chosen at first. The next three sections describe it. |
 
 The digest is linear over GF(2). Layer by layer, the judge lists its 48 nearest ties and solves for the swaps that
 explain the difference, in the same pass. Noisy runs then repeat those choices, so they measure only rounding. A digest
@@ -62,7 +62,57 @@ At 6e3f533, `qwen3_moe --request-count 10 --tied-request-count 3` convicted none
 Two co-ops ran a Mixtral with two near-identical router rows for 50 s each, one with screens, with 90% of jobs drawn and 0.4% of steps
 failing. Of 251 failovers, 212 were resumed, and 6 rebuilds refused; all 2,511 checks passed.
 
+## Naming the experts
+
+The digest [convicted an honest member](bugs/colliding-expert-ties-convict-honest-member.md) and [hid a cheater](bugs/false-routing-hides-cheater.md). Both came from searching.
+
+| Option | Verdict |
+|---|---|
+| A keyed or nonlinear digest | The search stays bounded, so enough ties still leave a job undecided. |
+| Swaps against a canonical order | A member does not know the judge's order. Listing its near ties instead needs rows of varying size, and a neighbour can tie every expert. |
+| The indices, in ascending order | Chosen. 8 of 128 experts take the 8 bytes that their digest took. |
+
+The trace now has every position and every layer, so a span that ends in the last block knows its earlier blocks' experts too. It travels in steps of 256 KiB while the prompt is computed.
+
+The judge follows any well-formed choice, and then verifies its gap. A gap above 0.01 is compared with 8 times the noisy runs' error in that layer's logits.
+Following only gaps within 0.01 would convict honest members on steep routers, as the search below shows. Using the whole run's conditioning would let a false choice destabilize later layers and so excuse itself.
+Noisy runs can no longer reveal a tie, so a gross error convicts after 10 runs instead of 32, as it does without experts.
+
+A span's reference run follows only gaps within 0.01, and a wider one is a mismatch. Its noisy runs follow every choice; otherwise a gap of just 0.01 would flip in them, and raise the tolerance.
+
+| Bytes per token, calculated | State | Experts in a last row: before; after | Trace per prompt token |
+|---|---|---|---|
+| Mixtral-8x7B | 16,384 | 256; 68 | 68 |
+| gpt-oss-20b | 11,520 | 192; 100 | 100 |
+| Qwen3-30B-A3B | 8,192 | 384; 388 | 388 |
+| Qwen3-Next | 8,192 | 384; 964 | 964 |
+
+The trace was one byte per layer of the last block. For a `full` request of Qwen3-30B-A3B, it now adds 448 kB: 25% of the last edge, and 0.5% of all edges. A cache keeps the same bytes per position as its block's rows.
+
+`qwen3_moe --request-count 40 --tied-request-count 3`, with an int16 cache: none of 160 honest jobs was convicted or undecided, although 27 flipped a tie, and none of 80 spans was suspended.
+All 32 jobs with one expert fewer were convicted, and all 3 tied ones.
+
+### Earlier evidence
+
+`audit verify` converts a version 1 file by the former search, and judges the result. Choices are padded to an odd multiple of 4 bytes, so the sizes that a receipt signs determine the format. Otherwise
+anyone could relabel an honest job's file, and have its choices read as digests. Twelve jobs that de4456cf's library encoded and judged, four of them honest with flips, kept their verdicts.
+
+A running co-op does not convert. A check of a mixture of experts that is open across the upgrade fetches edges of another size, and gets none. That convicts nobody, but counts as missing evidence.
+
+### Directed search
+
+`python -m benchmarks.tolerance.expert_framing FAMILY --input-count 20`, for random Qwen3-MoE, gpt-oss and GLM, with both cache types. Eight honest members compute each input, as an inner, a resumed or a last job.
+
+| Attack | Comparisons | Convicted | Undecided | Jobs with a gap above 0.01 | Of those, convicted at a factor of 0.5; without noise | Spans; suspended |
+|---|---|---|---|---|---|---|
+| Twice the active experts tie at every position | 1,440 | 0 | 0 | 0 | | 60; 0 |
+| A router's rows differ by a millionth | 1,440 | 0 | 0 | 0 | | 60; 0 |
+| Ties in routers with 100,000 times the weights | 1,440 | 0 | 840 | 526 | 0; 523 | 60; 40 |
+| A state cancels before a router with 30 times the weights | 1,440 | 0 | 184 | 45 | 0; 2 | 60; 8 |
+
+The judge's factor is 8. The last two attacks gave GLM no wide gap, and cancellation gave gpt-oss none, so they show little there. No trained router was available, and no search used gradients.
+
 ## Limits
 
 - A member may choose among experts within 0.01 of a tie. That saves no work.
-- A span that ends in the last block has no trace of its earlier blocks. If that leaves it undecided, [its job is disputed](bugs/expert-ties-leave-check-undecided.md).
+- An input that makes a router ill-conditioned leaves its job undecided. If both ends of an inner edge also lack that edge, [the span is disputed](bugs/expert-ties-leave-check-undecided.md).

@@ -67,3 +67,4 @@ the answer of 400 tokens. The long answer has its earlier, fixed prompt again, a
 
 The cause is a near tie between experts. In one process, without drafts or a failover, 16 of 120 such prompts failed the same comparison, by 0.017 to 1.9. In 12, a router's last chosen and first rejected logits
 differed by under 1e-4 at the first wrong token, where the median is 0.025. The other four had such a tie at most 28 positions earlier.
+The test has since [confirmed that, and varies its prompt again](bugs/gpt-oss-token-differs.md).

@@ -24,18 +24,19 @@ import numpy as np
 from benchmarks.tolerance.inputs import BLOCK_COUNT, EXPERT_FAMILIES, FAMILIES, SEARCHED_FAMILIES, Model
 from benchmarks.tolerance.members import Member, create_members
 from benchmarks.tolerance.remote import CPU_FEATURES, start_remote_member
+from benchmarks.tolerance.ties import measure_max_gap, read_claim
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
 from shardex.model.arrays import REFERENCE_DTYPE
 from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
-from shardex.model.job_layout import BlockLayout
 
 SCORE_THRESHOLDS = (1e-6, 1e-5, 3e-5, 1e-4, 5e-4, 1e-3, 1e-2, 0.1)
 # The share of the comparisons of each family. Long jobs and escalations cost the most.
 FAMILY_SHARES = dict.fromkeys(FAMILIES, 0.12) | {"natural": 0.2, "one_token": 0.3, "long": 0.001}
 FAMILY_SHARES |= dict.fromkeys(SEARCHED_FAMILIES, 0.01) | {"ties": 0.03}
+MAX_NATURAL_GAP = 1e-4  # Between two experts that rounding swaps on a natural input.
 BATCH_JOB_COUNT = 64
 
 
@@ -64,10 +65,10 @@ class CountingBlock(Block):
         return super().compute_reference(states, matmul, *arguments)
 
 
-def is_routing_equal(layout: BlockLayout, job: JobInput, *outputs: bytes) -> bool:
-    """Return whether the two `outputs` of `job` claim the same experts. Without experts, they do."""
-    size_bytes = layout.count_output_rows(job) * layout.output_row_size_bytes
-    return np.array_equal(*(layout.read_output_choices(output[-size_bytes:]) for output in outputs))
+def is_split_by_a_tie(block: Block, job: JobInput, *edges: bytes) -> bool:
+    """Return whether the two `edges` of `job` claim other experts, which float64 finds within MAX_NATURAL_GAP."""
+    claims = [read_claim(block, job, edge) for edge in edges]
+    return claims[0] != claims[1] and max(measure_max_gap(block, job, edge) for edge in edges) < MAX_NATURAL_GAP
 
 
 def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequence[JobInput]) -> Tally:
@@ -79,8 +80,8 @@ def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequ
         for job, output, screen_output, verdict in zip(jobs, outputs[index], outputs[index - 1], verdicts, strict=True):
             does_agree = do_outputs_agree(judge.manifest, judge.block_index, job, output, screen_output)
             tally.counts["screen_disagreements"] += not does_agree
-            if not does_agree and is_routing_equal(judge.layout, job, output, screen_output):
-                tally.counts["screen_disagreements_with_equal_routing"] += 1
+            if not does_agree and is_split_by_a_tie(judge, job, output, screen_output):
+                tally.counts["screen_disagreements_at_ties"] += 1
             tally.counts["unverified"] += verdict.has_unverified_token
             tally.counts["convictions"] += verdict.is_mismatch
             if verdict.is_mismatch:

@@ -1,12 +1,26 @@
-"""An input of a mixture of experts in which many near ties between experts are exact."""
+"""Measures the near ties between experts in a job, and makes many of them exact."""
 
 import numpy as np
 
-from shardex.model.arrays import Array
+from shardex.audit.routing import ClaimedRouter, RoutingClaim, read_routing_claim
+from shardex.model.arrays import REFERENCE_DTYPE, Array
 from shardex.model.execution.block import Block
 from shardex.model.expert_routing import Router, select_largest
+from shardex.model.job import JobInput
 
 _ITERATION_COUNT = 12
+
+
+def read_claim(block: Block, job: JobInput, edge: bytes) -> RoutingClaim:
+    return read_routing_claim(
+        block.layout, job, *block.layout.split_edge(job, edge, block.layout.count_positions(job.payload))
+    )
+
+
+def measure_max_gap(block: Block, job: JobInput, edge: bytes) -> float:
+    router = ClaimedRouter(read_claim(block, job, edge), block.layout.start_layer)
+    block.compute_routed_states(job, router, REFERENCE_DTYPE)
+    return float(np.max(router.gaps))
 
 
 def create_tied_states(block: Block, states: Array, position_count: int, tie_count: int) -> Array:

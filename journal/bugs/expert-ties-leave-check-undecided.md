@@ -13,6 +13,7 @@ suspended and then disputed, until an inner edge lets a replica judge each block
 a span, and [its members are then witnessed](span-tolerance-delays-conviction.md).
 
 **Rejected.** A trace of every earlier block on the last edge: each inner edge would have to carry it, for a check that only a missing edge causes.
+[Naming the experts](../expert-routing.md#naming-the-experts) later made that free for inner edges, and the trace now has them.
 
 **Cost.** One byte per layer and position in a last block's screen. Two honest members that both lack an edge of an ill-conditioned job are disputed until one
 supplies it or an operator decides; none of 460 natural spans was unverified.

@@ -8,6 +8,7 @@ import pytest
 from huggingface_hub import snapshot_download
 
 from benchmarks.tolerance.cancellation import create_block, judge_claims
+from benchmarks.tolerance.expert_framing import run_attack
 from benchmarks.tolerance.flips import measure_max_ratio
 from benchmarks.tolerance.honest import measure_family
 from benchmarks.tolerance.inputs import EXPERT_FAMILIES, FAMILIES, Model
@@ -16,7 +17,7 @@ from shardex.audit import judge
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
-from tests.model.checkpoints import write_standin_like
+from tests.model.checkpoints import create_config, write_checkpoint, write_standin_like
 
 
 @pytest.fixture(scope="module", params=[("float32", "float32"), ("int16", "float32"), ("int16", "int16")], ids="-".join)
@@ -43,9 +44,31 @@ def test_no_honest_member_of_a_mixture_of_experts_is_convicted(tmp_path, model_t
         tally = measure_family(model, 3, family, comparison_count=9 if family == "long" else 90, seed=0)
         assert tally.counts["convictions"] == 0
         if (model_type, family) == ("qwen3_next", "natural"):  # Python 3.11.2's corpus gives one job a near tie.
-            assert tally.counts["screen_disagreements_with_equal_routing"] == 0
+            # At most that job's 9 screens disagree, and each of them is shown to be such a flip.
+            assert tally.counts["screen_disagreements"] == tally.counts["screen_disagreements_at_ties"] <= 9
         elif family in ("natural", "long", "ties"):  # With ties, members run different experts.
             assert bool(tally.counts["screen_disagreements"]) == (family == "ties")
+
+
+@pytest.mark.parametrize("kv_dtype", ["int16", "float32"])
+@pytest.mark.parametrize("attack", ["ties", "close_scores"])
+def test_framing_by_tied_experts(tmp_path, attack, kv_dtype):
+    write_checkpoint(tmp_path, create_config("qwen3_moe", num_hidden_layers=12))
+    counts = run_attack(tmp_path, attack, kv_dtype, input_count=2)
+    assert counts["inputs_with_flips"] == 2
+    assert counts["convictions"] == counts["undecided"] == counts["spans_suspended"] == 0
+
+
+def test_framing_by_ties_in_a_steep_router(tmp_path):
+    write_checkpoint(tmp_path, create_config("qwen3_moe", num_hidden_layers=12))
+    counts = run_attack(tmp_path, "steep_ties", "int16", input_count=4)
+    assert counts["convictions"] == counts["convictions_at_factor_2"] == 0 < counts["convictions_at_factor_1e-09"]
+
+
+def test_framing_by_a_state_that_cancels_before_a_router(tmp_path):
+    write_checkpoint(tmp_path, create_config("qwen3_moe", num_hidden_layers=12))
+    counts = run_attack(tmp_path, "cancellation", "int16", input_count=2)
+    assert counts["convictions"] == 0 < counts["undecided"]
 
 
 def test_judge_without_noisy_runs_convicts_honest_members(standin, monkeypatch):

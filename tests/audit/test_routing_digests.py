@@ -1,12 +1,18 @@
 """Evidence of format version 1 keeps its verdict, although its rows have routing digests in place of choices."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shardex.audit.routing_digests import _hash_choices, convert_digests
-from shardex.ledger.receipt import compute_digest
+from shardex.chain.layout import ChainLayout
+from shardex.errors import NotFoundError
+from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
+from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.model.execution.block import Block
+from shardex.model.expert_routing import Router
 from tests.audit.test_expert_routing import (
     POSITION_COUNT,
     PROMPT_LENGTH,
@@ -55,3 +61,22 @@ def test_evidence_with_choices_is_unchanged(model, block_index):  # noqa: F811
     block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
     edge = run_routed_job(block, job, FlippingRouter())
     assert convert_digests(block, job, edge, POSITION_COUNT) == (job, edge)
+
+
+@pytest.mark.parametrize(
+    "has_digests",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="open-expert-check-across-upgrade"))],
+)
+async def test_open_check_gets_an_edge_of_the_earlier_release(model, tmp_path, has_digests):  # noqa: F811
+    block, job = Block(model[0], 0, model[1]), create_job(model, 0)
+    edge = encode_with_digests(block, job, Router())[1] if has_digests else run_routed_job(block, job, Router())
+
+    async def call_member(_, request, *__):
+        if request.offset_bytes + request.size_bytes > len(edge):
+            raise NotFoundError("the spool has fewer bytes")
+        return edge[request.offset_bytes :][: request.size_bytes]
+
+    relay = mock.Mock(call_member=call_member, fetch_saved_edge=mock.AsyncMock(return_value=None))
+    receipt = Receipt(b"", "", 0, "", POSITION_COUNT, PROMPT_LENGTH, job.sampling, b"", compute_digest(edge))
+    route = RouteEvidence(mock.Mock(), relay, mock.Mock(layout=ChainLayout(model[0])), [receipt])
+    assert await route.load_edge(1, 0, tmp_path) == edge

@@ -37,7 +37,12 @@ async def test_only_the_cheaters_are_convicted(start_cluster, tmp_path, behavior
             for result in await asyncio.gather(*requests, return_exceptions=True):
                 assert isinstance(result, dict | ApiError)
             await cluster.registry.refresh()
-            return len(cluster.registry.convictions.rows) >= 3  # The last block has no neighbour to frame.
+            members = (await client.get_json("/v1/members"))["data"]
+            # A member of the last block has no neighbour to frame.
+            idle_ids = {member["id"] for member in members if member["block_index"] == 3 and "tie" in behavior}
+            return (
+                cluster.registry.convictions.rows and cheater_ids - idle_ids <= cluster.registry.convictions.rows.keys()
+            )
 
         await wait_until(send_requests_until_convicted, timeout_s=180)
         await wait_for_checks(client)
