@@ -316,5 +316,5 @@ def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, mo
             appender.head, appender.head_revision = head, entry.revision
 
     monkeypatch.setattr(LogAppender, "_interpret_conflict", assume_not_applied)
-    with pytest.raises(AssertionError, match=r"credit is not conserved|a balance differs"):
+    with pytest.raises(AssertionError, match="credit is not conserved"):
         run_scenario(seed, ["inject_timeouts"])

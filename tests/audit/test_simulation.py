@@ -226,10 +226,10 @@ def load_edge_without_cause(check, edge_index, load_edge=checks.Check._load_edge
 
 def test_simulation_detects_an_unbounded_window(monkeypatch):
     scenario = Scenario(STRATEGIES["skips all"], block_count=2, holder_count=1, workload_name="short")
-    scenario = replace(scenario, requests_per_s=100, replica_tokens_per_s=20)
+    scenario = replace(scenario, requests_per_s=100, replica_tokens_per_s=5)
     assert not run_scenario(scenario, 4)[1]
     monkeypatch.setattr(lag.LagWindow, "has_room", lambda _: True)
-    assert "window exceeded" in run_scenario(scenario, 4)[1]
+    assert all("window exceeded" in result.violations for result in run_scenario(scenario, 4)[0])
 
 
 def test_payments_match_the_tally_through_failovers_errors_and_gateway_crashes():

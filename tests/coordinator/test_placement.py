@@ -132,6 +132,16 @@ def test_holders_of_a_model_without_a_chain_complete_another(member_count):
     assert simulation.run_for(600).move_count == 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_every_model_has_a_chain_and_placement_is_stable_after_most_members_are_lost(seed):
+    simulation = Simulation([4] * 4, 96, gateway_count=3).run_for(10)
+    simulation.absent_ids = set(random.Random(seed).sample(sorted(simulation.records), 64))
+    simulation.run_for(400)
+    assert all(any(simulation.count_chains(name)) for name in simulation.block_costs)
+    counts = simulation.move_count, simulation.partition_change_count
+    assert (simulation.run_for(400).move_count, simulation.partition_change_count) == counts
+
+
 def test_models_keep_their_holders_while_absent_ones_may_return():
     simulation = Simulation([4, 4], 8).run_for(10)
     simulation.absent_ids = {*simulation.list_holders("model-0", 1), *simulation.list_holders("model-1", 2)}

@@ -225,7 +225,7 @@ class Simulation:
         if member.decode_steps:
             steps, member.decode_steps = member.decode_steps, []
         else:
-            steps = [min(member.prompt_steps, key=lambda step: step.request.job.get_deadline_s())]
+            steps = [min(member.prompt_steps, key=self._compute_rank_s)]
             member.prompt_steps.remove(steps[0])
         costs, report = self._costs, member.report
         compute_s = costs.pass_s - HOP_OVERHEAD_S
@@ -241,6 +241,9 @@ class Simulation:
         report.compute_s += compute_s * self.slowdown
         self.pass_count += 1
         self._passes[member] = [HOP_OVERHEAD_S + compute_s * self.slowdown, steps]
+
+    def _compute_rank_s(self, step):
+        return step.request.job.get_deadline_s()
 
     def _end_pass(self, member):
         self._forward(self._passes.pop(member)[1], member.chain_block[1] + 1)

@@ -7,13 +7,14 @@ import time
 import pytest
 
 from shardex.chain.hop_times import HopTimes
+from shardex.chain.layout import compute_prompt_rank_s
 from shardex.gateway.load_limit import BURST_LEVEL, LoadLimit
 from shardex.gateway.scheduler.admission.costs import CostModel
 from shardex.gateway.scheduler.admission.frame_queue import FrameQueue
 from shardex.gateway.scheduler.admission.planner import MAX_IDLE_REQUEST_COUNT, MAX_LASTING_LOOP_DELAY_S
 from shardex.gateway.scheduler.admission.route_load import FRAME_BUDGET_SHARE
 from shardex.gateway.scheduler.routing.member_state import MemberLoad
-from tests.gateway.scheduler_simulation import DEADLINES, Simulation
+from tests.gateway.scheduler_simulation import DEADLINES, Simulation, Step
 
 CAPACITY_PER_S = 22  # Of one core, for the default lengths of `offer_load`.
 SHORT = {"prompt_token_count": 24, "max_tokens": 4}
@@ -147,6 +148,39 @@ def test_account_that_floods_a_model_with_long_prompts_does_not_lock_out_another
     simulation.advance_time(2)
     assert None not in requests
     assert compute_late_share(requests) == 0
+
+
+def test_late_long_prompts_do_not_lock_out_concurrent_short_ones(simulate, monkeypatch):
+    """Each long prompt takes 100 times its predicted passes, and the members rank prompts as the batcher does."""
+    simulation = simulate(model_count=1, chain_count=1, core_count=100, slowdown=8.0)
+
+    def compute_rank_s(step):
+        return compute_prompt_rank_s(step.request.job.timeout_s, simulation.now_s - step.request.job.started_at_s)
+
+    monkeypatch.setattr(simulation, "_compute_rank_s", compute_rank_s)
+    simulation.offer_load(1, 15, max_tokens=4)
+    simulation.advance_time(5)
+    long_requests = [simulation.offer_request("0", "flooder", 8000, 4) for _ in range(3)]
+    for request in long_requests:
+        simulation._receive_steps([Step(request, 0, start, 250, False) for start in range(0, 8000, 250)] * 99, 0)
+    while simulation.now_s < 20 + 1.5 * long_requests[0].job.timeout_s:
+        requests = [simulation.offer_request("0", "bystander", token_count, 1) for token_count in (24, 24, 300)]
+        simulation.advance_time(1)
+        assert all(request and request.is_done for request in requests)
+    assert not any(request.token_count for request in long_requests)
+
+
+def test_network_time_does_not_lower_the_measured_speed(simulate):
+    def measure_times_s(round_trip_s):
+        simulation = simulate(model_count=1, chain_count=1, core_count=100, round_trip_s=round_trip_s)
+        for _ in range(20):
+            assert simulation.offer_request(prompt_token_count=1000, max_tokens=4)
+            simulation.advance_time(1)
+        (route,) = simulation.planner.routes.values()
+        prompt_s = route.predict_prompt_s(route.costs.compute_prompt_cost(1000).idle_s)
+        return prompt_s - route.network_s, route.latency_s
+
+    assert measure_times_s(0.04) == pytest.approx(measure_times_s(0.0), abs=0.001)
 
 
 @pytest.mark.parametrize("slow_model_count", [1, 2])

@@ -139,13 +139,14 @@ async def test_refusal_of_a_new_request_is_not_multiplied(status, is_repeatable,
 @pytest.mark.parametrize("outage_s", [20, 40, 140, 160])
 @run_in_virtual_time
 async def test_interrupted_request_keeps_trying_for_as_long_as_it_is_held(state, outage_s):
+    random.seed(0)  # The retry delays have jitter.
     async with open_gateways(a="exiting", b=state) as gateways:
         loop, status = asyncio.get_running_loop(), None
         loop.call_later(outage_s, gateways.states.update, {"b": "up"})
         with contextlib.suppress(ConnectError):
             status = await gateways.send_request(duration_s=1)
         assert (status == 200) == (outage_s < (30 if state == "down" else 150))
-        assert len(gateways.requests) < 50 + max(0, outage_s - 30)
+        assert len(gateways.requests) < 50 + (state != "down") * max(0, outage_s - 40)
 
 
 @run_in_virtual_time
