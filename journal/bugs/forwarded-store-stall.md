@@ -2,6 +2,7 @@
 
 **Superseded** by [token messages](../token-messages.md), which replaced forwarding. The scenario is now in
 `test_answer_that_is_lost_between_the_gateways_costs_nothing` and `test_answer_that_is_never_closed_is_orphaned`.
+The header that a client could imitate is gone, and its test with it.
 
 **Found by** a model-run test of clients' histories. During a store stall, the serving gateway lost its lease, and the forwarding gateway
 closed the connection and answered 503. The record was applied late, and the client paid 412.

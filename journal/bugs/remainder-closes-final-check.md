@@ -12,5 +12,5 @@ check is open.
 
 **Cost.** None.
 
-**Tests.** `test_remainder_that_ends_during_the_final_commit_does_not_close_the_final_check` and
-`test_remainder_that_ends_before_the_final_check_starts_does_not_close_it` in `tests/gateway/test_adopted_checks.py`.
+**Tests.** `test_suspension_check_that_ends_during_the_final_commit_does_not_close_the_final_check` and
+`test_suspension_check_that_ends_before_the_final_check_starts_does_not_close_it` in `tests/gateway/test_adopted_checks.py`.

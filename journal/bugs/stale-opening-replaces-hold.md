@@ -9,4 +9,4 @@ The request was greedy; with unseeded sampling, the answer would have joined two
 **Fix.** A stream that lacks tokens which a hold has sent runs without a hold, so it ends with its connection. A replacement can still precede the first acknowledgement, or happen at another scheduler. So a front end
 also refuses to attach, with `hold_not_found`, to another request than the event IDs name. Those name only one request of a batch, so a batch has only the first rule.
 
-**Tests.** `test_stream_that_lacks_sent_tokens_does_not_replace_their_hold` and `test_stream_is_not_resumed_from_another_generation_with_its_key`. Both failed before the fix.
+**Tests.** `test_only_a_continuation_by_its_owner_replaces_a_hold` and `test_stream_is_not_resumed_from_another_generation_with_its_key`. Both failed before the fix.

@@ -20,10 +20,10 @@ The message is gone. A stream now pauses 2 s after its last acknowledged report,
 its last record. A report's reply names the deliveries that a stopping or restarted gateway no longer charges for.
 
 It costs a report every 0.5 s instead of every 5 s for an idle stream, 1.5 s more for a stop with a slow forwarded client, and a pause while the reports' connection is down.
-`test_forwarder_relays_no_token_after_an_unreachable_serving_gateway_stops` shows it.
+An expected failure showed it.
 
 **Third fix.** If that connection failed for good, or the serving gateway [crashed](gateway-crash-mid-stream.md), what was relayed in the next 2 s was unpaid.
 The front end's gateway now pays for it with a [close](../closes.md). `test_every_written_token_is_paid_if_its_acknowledgement_is_lost` was its expected failure.
 
-**Tests.** `test_forwarder_relays_no_token_after_the_serving_gateway_stops` and `test_forwarder_drops_its_queued_tokens_after_its_lease` in
-`tests/api/test_billing.py`. On real processes, the client received and paid for 217 tokens.
+**Tests.** `test_tokens_that_are_written_after_their_scheduler_stops_are_paid` and `test_queued_tokens_that_the_client_does_not_read_are_dropped_with_the_connection` in
+`tests/api/test_lost_links.py`. On real processes, the client received and paid for 217 tokens.

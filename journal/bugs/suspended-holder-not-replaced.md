@@ -15,5 +15,5 @@ It keeps its cell, also when its chain is dropped, since it can supply its edges
 
 **Cost.** A suspension of over 12 s can move a spare member.
 
-**Tests.** `test_suspended_holders_are_replaced_and_keep_their_cell` in `tests/coordinator/test_placement.py`, and
+**Tests.** `test_suspended_holders_are_replaced_and_keep_a_scheduler` in `tests/coordinator/test_placement.py`, and
 `test_coverage_omits_suspended_members` in `tests/coordinator/test_members.py`. The script on real processes passes.

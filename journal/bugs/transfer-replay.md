@@ -16,6 +16,7 @@ moved. That held for grants too. The check for an unknown recipient now applies 
 **Cost.** The store grows by one key per transfer with an ID. To bound that, an account may use 100,000 IDs, which takes six days at the
 highest permitted rate. Past that, it can transfer without an ID, or through an admin. A transfer or grant with an ID makes one more read.
 
-**Tests.** In `tests/accounting/test_transfers.py`: `test_repeated_batch_of_transfers_moves_nothing`,
-`test_id_in_a_list_of_format_version_2_stays_used` and `test_account_past_its_limit_of_ids_can_repeat_them_and_transfer_without_one`. In
+**Tests.** In `tests/accounting/test_transfers.py`: `test_repeated_batch_of_transfers_moves_nothing`
+and `test_account_past_its_limit_of_ids_can_repeat_them_and_transfer_without_one`. In `tests/upgrade/test_ledger_migration.py`:
+`test_released_transfer_is_not_repeated_during_or_after_the_migration`. In
 `tests/e2e/test_accounts.py`: `test_repeated_transfer_and_grant_succeed_after_the_recipient_lost_its_key`. The script on real processes passes.

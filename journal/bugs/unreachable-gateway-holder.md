@@ -14,6 +14,6 @@ and no member.
 
 **Cost.** Members with a fault report every 5 s instead of every 30 s, so a gateway's outage multiplies its cell's reports by six.
 
-**Tests.** `test_unreachable_gateways_are_reported_and_named` in `tests/member/test_faults.py`, and
+**Tests.** `test_unreachable_scheduler_is_reported_and_named` in `tests/member/test_faults.py`, and
 `test_unreachable_gateway_counts_against_members_unless_most_cannot_reach_it` in `tests/coordinator/test_placement.py`. The script on real
 processes passes.
