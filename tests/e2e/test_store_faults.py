@@ -69,7 +69,7 @@ def list_processes(node):
     return [process, *process.children(recursive=True)]
 
 
-@pytest.mark.parametrize("duration_s", [30, pytest.param(90, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("duration_s", [30, 90])
 async def test_streams_pause_without_a_quorum_and_continue(cluster, clients, duration_s):
     token_counts, injector = [1500, 1500, 100, 100], Injector(cluster, lambda _: None)
     slowdown = PlannedFault(FaultKind.SLOW_CPU, Role.MEMBER, LEASE_DURATION_S + 3, 0)  # The long ones outlast a lease.
@@ -111,7 +111,6 @@ async def test_no_token_waits_for_the_store(cluster, clients):
     await streams
 
 
-@pytest.mark.slow
 async def test_no_request_fails_while_every_fsync_takes_500_ms(cluster, clients):
     if not shutil.which("strace"):
         skip_missing_dependency("strace is not on PATH")

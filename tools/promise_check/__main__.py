@@ -16,7 +16,7 @@ from promise_check.continuations import run_continuations
 from promise_check.control_plane import run_service_revocation, run_settler_faults, run_store_leader_loss
 from promise_check.delivery import run_slow_clients
 from promise_check.faults import run_faults
-from promise_check.interface import run_interface, run_long_prompts, run_malformed_http
+from promise_check.interface import run_bursts, run_interface, run_long_prompts, run_malformed_http
 from promise_check.leases import run_signed_leases
 from promise_check.network import enter_namespace
 from promise_check.report import Report
@@ -58,6 +58,7 @@ SCENARIOS = {
     "signed-leases": run_signed_leases,
     "resumptions": functools.partial(run_resumptions, has_cheaters=False),
     "resumptions-with-cheaters": functools.partial(run_resumptions, has_cheaters=True),
+    "bursts": run_bursts,
 }
 NETWORK_SCENARIO_NAMES = {"sites", "signed-leases"}
 CONCURRENT_SCENARIO_COUNT = 3

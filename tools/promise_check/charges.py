@@ -28,6 +28,16 @@ def excuse_tokens(streams: Sequence[Exchange], attempts: Attempts, outages: Sequ
         stream.excused_token_count, stream.is_prompt_excused = len(indices), 0 in indices
 
 
+def excuse_missing_jobs(exchanges: Sequence[Exchange], attempts: Attempts, outages: Sequence[Outage]) -> None:
+    """`jobs` may be null only after the loss of both the scheduler and the connection; see docs/api.md#resuming."""
+    for exchange in exchanges:
+        indices = {each.gateway_index for each in outages if each.overlaps(exchange.started_at_s, exchange.ended_at_s)}
+        # Without the store, the scheduler's lease expires.
+        has_lost_scheduler = any(index is None or attempts.may_have_scheduled(exchange, index) for index in indices)
+        may_have_reconnected = len(exchange.connections) > 1 or exchange.gateway_index == PROXY_INDEX
+        exchange.may_omit_jobs = has_lost_scheduler and may_have_reconnected
+
+
 def _find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> set[int]:
     """Return the indices of the tokens that may be unpaid; see docs/credit.md#what-a-crash-leaves-unpaid."""
     excused_indices: set[int] = set()
@@ -67,7 +77,7 @@ def check_stream_charges(
             each.gateway_index == stream.gateway_index and each.overlaps(stream.ended_at_s - 1, stream.ended_at_s)
             for each in outages
         )
-        if max(counts) > received_count + MAX_UNREAD_TOKEN_COUNT and not has_backlog:
+        if max(counts) > received_count + has_backlog * stream.unread_token_count + MAX_UNREAD_TOKEN_COUNT:
             unsent.append((stream.request_id, received_count, counts))
     total_count = sum(len(stream.token_ids) for stream in streams)
     report.check_violations(

@@ -5,6 +5,8 @@ import contextlib
 import dataclasses
 import json
 import random
+import re
+import socket
 import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
@@ -16,6 +18,7 @@ from promise_check.coop import Coop, Json
 
 REQUEST_TIMEOUT_S = 90
 VOCABULARY_SIZE = 1024
+MAX_UNREAD_SIZE_BYTES = 1 << 22
 PROXY_INDEX = -1  # The gateway index of `shardex proxy`.
 
 
@@ -49,7 +52,9 @@ class Exchange:
     connections: list[Connection] = dataclasses.field(default_factory=list)
     is_resuming: bool = False
     client_fault: str = ""  # How the client broke its own connection, if it did.
-    may_omit_jobs: bool = False  # `jobs` may be null, as it is after the loss of a scheduler and then a front end.
+    unread_token_count: int = 0  # Those that had arrived in the buffers of a connection that the client closed.
+    may_omit_jobs: bool = False  # `jobs` may be null, because it lost both its scheduler and its connection.
+    context_length: int = 0  # If set, the answer must end at this total length, before `max_tokens`.
     may_exhaust_credit: bool = False  # The answer may end at the end of a reservation.
     excused_token_count: int = 0  # So many tokens may be unpaid, because their front end crashed.
     is_prompt_excused: bool = False  # They include the first one.
@@ -153,7 +158,7 @@ class Client:
         for connection in exchange.connections:
             connection.ended_at_s = exchange.ended_at_s
         if gateway_index == PROXY_INDEX:  # Its earlier connections may have been sent tokens that it did not read.
-            exchange.may_omit_jobs, exchange.has_error_response, exchange.has_read_to_end = True, False, False
+            exchange.has_error_response = exchange.has_read_to_end = False
         return exchange
 
     async def send_load(
@@ -187,6 +192,14 @@ class Client:
         return [exchange.error for exchange in self.exchanges if exchange.error]
 
 
+def _count_unread_tokens(response: aiohttp.ClientResponse) -> int:
+    content = response.content.read_nowait()
+    if response.connection and response.connection.transport:
+        with response.connection.transport.get_extra_info("socket").dup() as duplicate, contextlib.suppress(OSError):
+            content += duplicate.recv(MAX_UNREAD_SIZE_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    return sum(len(json.loads(each)) for each in re.findall(rb'"token_ids":(\[[\d,]*\])', content))
+
+
 async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange, disconnect_after: int) -> None:
     async for line in response.content:
         if line.strip() == b"data: [DONE]":
@@ -194,6 +207,7 @@ async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange, dis
         if line.startswith(b"data: "):
             exchange.add_event(json.loads(line.removeprefix(b"data: ")))
         if 0 < disconnect_after <= len(exchange.token_ids):
+            exchange.unread_token_count = _count_unread_tokens(response)
             response.close()
             exchange.client_fault = "DISCONNECT"
             break

@@ -20,7 +20,7 @@ import aiohttp
 from blake3 import blake3
 
 from promise_check.attempts import Attempts, Epoch, Outage, watch_epochs
-from promise_check.charges import check_overdrafts, check_stream_charges, excuse_tokens
+from promise_check.charges import check_overdrafts, check_stream_charges, excuse_missing_jobs, excuse_tokens
 from promise_check.client import Client, Exchange, create_body
 from promise_check.control import create_account, has_recovered, map_schedulers, restore_node
 from promise_check.coop import Coop, Json, send_signal, wait_until
@@ -261,6 +261,7 @@ class _Scenario:
         (directory / "records.json").write_text(json.dumps(records))
         streams = [each for each in exchanges if each.body["stream"]]
         excuse_tokens(streams, attempts, self.outages)
+        excuse_missing_jobs(exchanges, attempts, self.outages)
         for stream in streams:
             stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]

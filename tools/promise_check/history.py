@@ -113,6 +113,8 @@ async def check_answers(report: Report, client: Client, records: dict[str, Json]
 
 def _has_all_tokens(exchange: Exchange) -> bool:
     token_count, max_tokens = len(exchange.token_ids), exchange.body["max_tokens"]
+    if exchange.context_length:
+        return len(exchange.body["prompt"]) + token_count == exchange.context_length
     is_cut = exchange.may_exhaust_credit and RESERVED_TOKEN_COUNT <= token_count < max_tokens
     return bool(token_count == max_tokens or (is_cut and exchange.finish_reason == "length"))
 
@@ -125,12 +127,13 @@ async def check_requests(
     for exchange in client.exchanges:
         record = records.get(exchange.request_id, {"jobs": [], "tainted": False, "fee": 0, "subsidized": False})
         jobs = record["jobs"]
-        if exchange.excused_token_count and (exchange.jobs is None or not exchange.is_complete):
+        is_jobs_excused = exchange.jobs is None and exchange.may_omit_jobs
+        if exchange.excused_token_count and (is_jobs_excused or not exchange.is_complete):
             if not _is_priced_at_most_once(exchange, jobs):  # `charges.py` has the lower bound.
                 overpaid.append(_describe_charge(exchange, jobs))
         elif exchange.is_complete:
             paid_jobs = [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs]
-            if paid_jobs != exchange.jobs and not (exchange.jobs is None and exchange.may_omit_jobs):
+            if paid_jobs != exchange.jobs and not is_jobs_excused:
                 lost.append((exchange.request_id, exchange.jobs, jobs))
             elif not _is_priced_once(exchange, jobs, block_counts[exchange.body["model"]]):
                 mispriced.append((exchange.request_id, len(exchange.token_ids), jobs))

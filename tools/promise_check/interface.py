@@ -9,12 +9,15 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from promise_check.client import Client, create_body
-from promise_check.coop import Coop, Json, run_shardex, send_signal
+from promise_check.coop import Coop, Json, run_shardex, send_signal, wait_until
 from promise_check.history import check_history
 from promise_check.oracle import list_wrong_answers, load_tokenizer
 from promise_check.report import Report
 
 CONTEXT_LENGTH = 8192
+FULL_VERIFICATION_CONTEXT_LENGTH = 2048
+RECORD_TIMEOUT_S = 20  # Shorter than the interval of interim records.
+MAX_OUTPUT_TOKEN_COUNT = 131072  # Of all choices.
 CONCURRENT_STREAM_COUNT = 120
 # Changes to a valid body, and the expected status.
 _INVALID_CHANGES: list[tuple[Json, int]] = [
@@ -23,12 +26,13 @@ _INVALID_CHANGES: list[tuple[Json, int]] = [
     ({"prompt": "x" * (2 << 20)}, 413),
     *(({"prompt": prompt}, 400) for prompt in ([], "", [[]], [-1], [1024], [2**70], [1.5], [True], None, [1, "a"])),
     *(({"prompt": prompt}, 400) for prompt in ("\ud800", [5] * CONTEXT_LENGTH, [[1], []])),
-    *(({"max_tokens": count}, 400) for count in (0, -1, CONTEXT_LENGTH, 2**63, "4")),
+    *(({"max_tokens": count}, 400) for count in (0, -1, 2**63, "4")),
     *(({"temperature": value}, 400) for value in (-1, 3, float("nan"), float("inf"))),
     *(({"stop": stop}, 400) for stop in (["a"] * 17, [1], "x" * 300)),
     *(({key: value}, 400) for key, value in {"top_p": -1, "seed": 2**64, "n": 129, "logprobs": 21, "x": 1}.items()),
+    ({"n": 128, "max_tokens": MAX_OUTPUT_TOKEN_COUNT // 128 + 1}, 400),
     ({"verification": "none"}, 400),
-    ({"verification": "full", "max_tokens": 4000}, 400),
+    ({"verification": "full", "prompt": [5] * FULL_VERIFICATION_CONTEXT_LENGTH}, 400),
 ]
 _EXTREME_CHANGES: list[Json] = [
     {"temperature": 5e-324, "seed": -1},
@@ -43,6 +47,7 @@ async def run_interface(report: Report, directory: Path, seed: int) -> None:
         await _check_text(report, client, generator)
         await _check_invalid_input(report, client, generator)
         await _send_extreme_requests(report, client, generator)
+        await _check_disconnect(report, client, generator)
         await check_history(report, client, cheater_ids=())
         await _check_commands(report, client, directory)
 
@@ -90,27 +95,55 @@ async def _check_invalid_input(report: Report, client: Client, generator: random
             report.check_condition(f"GET {path} needs no key", response.status == 200, response.status)
 
 
-async def _send_extreme_requests(report: Report, client: Client, generator: random.Random) -> None:
-    """`check_history` later checks these requests' tokens and credit."""
+def _create_extreme_bodies(generator: random.Random) -> list[Json]:
     lengths = [(1, 1), (127, 2), (128, 1), (129, 3), (256, 2), (CONTEXT_LENGTH - 1, 1), (4000, 50)]
     bodies = [create_body(generator, "standin-1", *each) for each in lengths]
     for change in _EXTREME_CHANGES:
         bodies += [create_body(generator, "standin-0", 8, 8, verification="full", **change)]
-    bodies += [create_body(generator, "standin-0", 1900, 100, verification="full", stream=True)]
-    exchanges = await asyncio.gather(*map(client.send_completion, bodies))
+    return [*bodies, create_body(generator, "standin-0", 1900, 100, verification="full", stream=True)]
+
+
+async def _send_extreme_requests(report: Report, client: Client, generator: random.Random) -> None:
+    """Send one at a time, so that a slow machine refuses none. `check_history` checks their tokens and credit."""
+    exchanges = [await client.send_completion(body) for body in _create_extreme_bodies(generator)]
+    for length, options in (CONTEXT_LENGTH, {}), (FULL_VERIFICATION_CONTEXT_LENGTH, {"verification": "full"}):
+        body = create_body(generator, "standin-0", length - 100, MAX_OUTPUT_TOKEN_COUNT, **options)
+        exchanges.append(exchange := await client.send_completion(body))
+        exchange.context_length = length
+        report.check_condition(
+            f"an answer that reaches context_length={length} ends with `length`",
+            exchange.finish_reason == "length",
+            exchange.error,
+        )
     report.check_violations(
         "extreme lengths and parameters are served", [exchange.error for exchange in exchanges if exchange.error]
     )
-    bodies = [create_body(generator, f"standin-{index % 2}", 300, 200, stream=True) for index in range(10)]
-    exchanges = await asyncio.gather(
-        *(client.send_completion(bodies[index % 10], index // 10 % 2) for index in range(CONCURRENT_STREAM_COUNT))
-    )
-    errors = [exchange.error for exchange in exchanges if exchange.error]
-    report.check_violations(f"{CONCURRENT_STREAM_COUNT} concurrent long generations complete", errors)
+
+
+async def run_bursts(report: Report, directory: Path, seed: int) -> None:
+    """Admission refuses a part of each burst unless the machine is idle."""
+    generator = random.Random(seed)
+    async with Coop(directory / "coop", "--standin-count", 2, "--gateways", 2) as coop, Client(coop) as client:
+        await asyncio.gather(*map(client.send_completion, _create_extreme_bodies(generator)))
+        report.check_violations("concurrent extreme requests are served", client.list_errors())
+        bodies = [create_body(generator, f"standin-{index % 2}", 300, 200, stream=True) for index in range(10)]
+        exchanges = await asyncio.gather(
+            *(client.send_completion(bodies[index % 10], index // 10 % 2) for index in range(CONCURRENT_STREAM_COUNT))
+        )
+        errors = [exchange.error for exchange in exchanges if exchange.error]
+        report.check_violations(f"{CONCURRENT_STREAM_COUNT} concurrent long generations complete", errors)
+        await check_history(report, client, cheater_ids=())
+
+
+async def _check_disconnect(report: Report, client: Client, generator: random.Random) -> None:
     body = create_body(generator, "standin-0", 8, 8000, stream=True)
-    exchange = await client.send_completion(body, disconnect_after=5)
-    await asyncio.sleep(3)
-    record = await client.get_json(f"/v1/requests/{exchange.request_id}")
+    exchange, record = await client.send_completion(body, disconnect_after=5), {}
+
+    async def has_record() -> bool:
+        record.update(await client.get_json(f"/v1/requests/{exchange.request_id}"))
+        return "jobs" in record
+
+    await wait_until(has_record, RECORD_TIMEOUT_S)
     credits = [job["credit"] for job in record.get("jobs", [])]
     is_stopped = len(credits) >= 4 and 4 * 12 <= sum(credits) < 4 * 1000
     report.check_condition("a disconnect stops the generation, and the tokens done are paid", is_stopped, record)

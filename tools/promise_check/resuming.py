@@ -66,7 +66,6 @@ class ResumingRequest:
         exchange.ended_at_s = time.monotonic()
         # An earlier connection may have been sent tokens that the client did not read.
         exchange.has_error_response &= len(exchange.connections) <= (exchange.status == 200)
-        exchange.may_omit_jobs = len(exchange.connections) > 1
 
     def _select_other_gateway(self, index: int) -> int:
         gateway_count = len(self.client.coop.description["api_urls"])

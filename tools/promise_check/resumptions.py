@@ -41,6 +41,7 @@ DISCONNECT_SHARE = 0.1
 REQUEST_TIMEOUT_S = 240
 RECOVERY_TIMEOUT_S = 90
 LOAD_TIMEOUT_S = 20  # A convicted member loads no block.
+REFUSAL_TIMEOUT_S = 10  # How long a front end retries its schedulers.
 FAULT_ROUND_COUNT = 6
 FAULT_INTERVAL_S = 2.5
 MAX_FAILED_MEMBER_COUNT = 5
@@ -207,9 +208,10 @@ class _Scenario:
             await self._check_liars(records, skipper_ids)
 
     def _is_excused(self, exchange: Exchange) -> bool:
-        """A request without a token tries each scheduler once, so it may fail if all lacked a holder meanwhile."""
-        gap_ids = {key for time_s, key in self.gaps if exchange.started_at_s - 1 <= time_s <= exchange.ended_at_s + 1}
-        return exchange.status == 503 and len(gap_ids) == GATEWAY_COUNT
+        """A request without a token may be refused for a missing holder, if each scheduler lacked one just before."""
+        start_s = max(exchange.started_at_s, exchange.ended_at_s - REFUSAL_TIMEOUT_S)
+        gap_ids = {key for time_s, key in self.gaps if start_s - 1 <= time_s <= exchange.ended_at_s + 1}
+        return exchange.status == 503 and "no reachable member" in exchange.error and len(gap_ids) == GATEWAY_COUNT
 
     async def _check_liars(self, records: dict[str, Json], skipper_ids: list[str]) -> None:
         liar_ids = self._list_member_ids(*LIARS)

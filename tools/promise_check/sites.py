@@ -16,7 +16,7 @@ from typing import NamedTuple
 import aiohttp
 
 from promise_check.attempts import Attempts, Epoch, Outage, watch_epochs
-from promise_check.charges import check_stream_charges, excuse_tokens
+from promise_check.charges import check_stream_charges, excuse_missing_jobs, excuse_tokens
 from promise_check.client import PROXY_INDEX, Client, Exchange, create_body
 from promise_check.control import create_account, has_recovered, map_schedulers, open_proxy, restore_node
 from promise_check.coop import Coop, Json, send_signal, wait_until
@@ -214,6 +214,7 @@ class _Scenario:
         attempts, records = Attempts(directory, self.epochs), await fetch_records(client)
         (directory / "records.json").write_text(json.dumps(records))
         excuse_tokens(streams, attempts, self.outages)
+        excuse_missing_jobs(streams, attempts, self.outages)
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
         await check_history(report, client, cheater_ids, gateway_outages=periods, records=records)
         check_stream_charges(report, streams, records, self.outages)

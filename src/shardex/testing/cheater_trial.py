@@ -187,6 +187,17 @@ class _Trial:
             balance = await client.get_json("/v1/balance")
         return int(balance["spent_credit"] - balance["refunded_credit"])
 
+    async def read_settled_credit(self, member_id: str) -> int:
+        """Count only the member's jobs in answers, because the treasury pays for its other jobs."""
+        credit = 0
+        for answer in self.answers:
+            if member_id in answer.paid_member_ids:
+                jobs = (await self._admin.get_json(f"/v1/requests/{answer.request_id}"))["jobs"]
+                credit += sum(
+                    job["credit"] for job in jobs if (job["member_id"], job["state"]) == (member_id, "settled")
+                )
+        return credit
+
     async def wait_for_checks(self) -> AuditView:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)  # The ledger's queries lag its commits.
@@ -248,9 +259,9 @@ async def run_trial(
         members = await trial.read_outcomes()
         spent_credit = await trial.read_spent_credit() - initial_spent_credit
         owed_credit = trial.fee + sum(each.acknowledged_credit for each in members if each.state != "convicted")
-        # A conviction does not refund settled credit, some of which the treasury may have paid.
-        settled_credit = sum(each.kept_credit for each in members if each.state == "convicted")
-        owed_credit += min(max(spent_credit - owed_credit, 0), settled_credit)
+        for member in members:
+            if member.state == "convicted" and member.kept_credit:  # A conviction does not refund settled credit.
+                owed_credit += await trial.read_settled_credit(member.member_id)
         return TrialResult(
             members=members,
             audits=audits,
