@@ -64,6 +64,17 @@ async def test_choice_of_a_batch_is_not_resumed_from_the_generation_of_a_delayed
     assert list_token_ids(await read_events(session, second, PATH, body, joiner)) == [502, 502]
 
 
+async def test_choices_of_an_answer_that_is_not_streamed_are_repeated_if_their_scheduler_is_lost(gateways, session):
+    scheduler, first, _ = gateways
+    scheduler.engine.scripts = [[501, 502], [501, BLOCK], [501, BLOCK], [601, 602], [601, 602]]
+    body = COMPLETION | {"stream": False, "n": 3, "max_tokens": 2, "return_token_ids": True}
+    request = asyncio.ensure_future(post_request(session, first, PATH, body, EventJoiner(is_held=False)))
+    await wait_until(lambda: len(scheduler.engine.requests) == 3)
+    (await wait_for_link(first, scheduler))._channel.close()
+    choices = (await (await request).json())["choices"]
+    assert [(each["finish_reason"], len(each["token_ids"])) for each in choices] == [("length", 2)] * 3
+
+
 async def test_closed_stream_is_continued_after_its_paid_tokens(exchange, registry, session, closer):
     body, joiner = BODY | {"stream": True, "max_tokens": 6}, EventJoiner()
     request = asyncio.ensure_future(post_request(session, exchange.frontend, PATH, body, joiner))

@@ -38,6 +38,7 @@ from shardex.gateway.scheduler import engine
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.serving.server import StreamServer
 from shardex.gateway.streams import messages
+from shardex.ledger.provisional import ORPHAN_TIMEOUT_S
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition
 from shardex.ledger.segment import RequestQuery
 from shardex.model.text.isolated_tokenizer import IsolatedTokenizer, _create_tokenizer
@@ -56,6 +57,7 @@ SETTLING_DURATION_S = 180  # It covers a hold, the takeover of a close and the s
 PROMPT = [5, 6, 7]
 MAX_TOKEN_COUNT = 60  # Per generation, so that 17 fit in the vocabulary.
 STEP_TOKEN_COUNT = 16  # Of a reservation.
+FIRST_LAST_MEMBER_INDEX = 100  # Each conviction replaces the last block's member with the next one.
 DECODER = msgspec.msgpack.Decoder(messages.FrontendMessage | messages.SchedulerMessage)
 TOKENS_PATTERN = re.compile(rb'"index":(\d+),.*?"token_ids":\[([\d,]*)\]')
 PROCESS = contextvars.ContextVar("process", default=None)
@@ -134,7 +136,7 @@ class Attempt:
             len(PROMPT) + len(token_ids),
             request.max_position_count,
             request.sampling,
-            [f"{index:064x}" for index in range(block_count)],
+            [f"{index:064x}" for index in (*range(block_count - 1), simulation.last_member_index)],
             [0] * block_count,
             [True] * (block_count + 1),
         )
@@ -142,7 +144,7 @@ class Attempt:
         self.edge_digests, self.ended = bytes(32 * (block_count + 1)), asyncio.get_running_loop().create_future()
         self._model, self._request, self._handle_token, self._generator = model, request, handle_token, generator
         self._first_token_id = simulation.clients[request.account_id].get_first_token_id(request.sampling.seed)
-        self._position, self._step_s = len(token_ids), generator.choice([0.05, 0.3])
+        self._position, self._step_s = len(token_ids), generator.choice([0.05, 0.3, 0.6])
         self.schedule_token()
 
     def schedule_token(self):
@@ -222,6 +224,7 @@ class Process:
 
     async def _run_gateway(self):
         simulation, trust = self.simulation, TrustState()
+        trust.is_convicted = simulation.convicted_ids.__contains__
         services = [Stub(address=Stub(node_id=each)) for each in GATEWAY_IDS]
         registry = Stub(
             store=self.store,
@@ -380,7 +383,7 @@ class Client:
         self.is_streamed, self.is_held = generator.random() < 0.7, generator.random() < 0.8
         self.max_tokens = generator.randint(1, MAX_TOKEN_COUNT if self.is_streamed else 4)
         self.choice_count = generator.choice([1, 1, 2])
-        self.is_limited = self.choice_count == 1 and generator.random() < 0.2
+        self.is_limited = self.choice_count == 1 and self.max_tokens > STEP_TOKEN_COUNT + 8 and generator.random() < 0.6
         self.credit = simulation.compute_price(STEP_TOKEN_COUNT + 8) if self.is_limited else 10**6
         self.token_ids = collections.defaultdict(list)  # Those that it has accepted, by choice index.
         self.generations = collections.defaultdict(Generation)  # By choice index and first token ID.
@@ -412,13 +415,13 @@ class Client:
             self.simulation.handlers.append(connection.task)
             await self._wait_for_response(connection)
             content = bytes(connection.content)
-            if connection.status == 200:
+            if connection.status == 200 and (self.is_streamed or generator.random() < 0.7):
                 self._accept_events(
                     [*joiner.add_bytes(content), *joiner.end_response()] if self.is_streamed else [content]
                 )
                 self.outcome = "failed" if b'"error":{' in content else "complete"
                 return
-            if connection.status not in (None, 429, 503):
+            if connection.status not in (None, 200, 429, 503):
                 self.outcome = f"status {connection.status}"
                 return
             if self.is_streamed:  # It may not have read the latest events.
@@ -426,17 +429,28 @@ class Client:
                     joiner.add_bytes(content[: generator.choice([None, generator.randint(0, len(content))])])
                 )
             joiner.interrupt_response()
-            await asyncio.sleep(generator.expovariate(generator.choice([0.3, 10])))
+            await asyncio.sleep(generator.uniform(0, generator.choice([0.1, 0.1, 3, 15])))
 
     async def _wait_for_response(self, connection):
         generator, loop = self.generator, asyncio.get_running_loop()
-        leave_at_s = time.time() + generator.expovariate(generator.choice([0.02, 0.2, 5]))
-        while not connection.ended.is_set() and time.time() < min(leave_at_s, connection.received_at_s + 13):
+        leave_at_s = time.time() + generator.expovariate(generator.choice([0.02, 0.2, 0.2, 5]))
+        silence_timeout_s = generator.choice([0.8, 13]) if self.is_held else 13
+        while not connection.ended.is_set() and time.time() < min(
+            leave_at_s, connection.received_at_s + silence_timeout_s
+        ):
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(1, leave_at_s - time.time()) + 0.001):
+                async with asyncio.timeout(min(0.2, leave_at_s - time.time()) + 0.001):
                     await connection.ended.wait()
-        connection.is_lost = True
-        loop.call_later(generator.choice([0, 0, generator.uniform(0, 15)]), connection.close)
+        connection.is_lost = generator.random() < 0.6  # Otherwise it stays open, and is no longer read.
+        delay_s = generator.choice([0, generator.uniform(0, 15)])
+        loop.call_later(delay_s, connection.close)
+        if self.is_held and not connection.ended.is_set() and generator.random() < 0.05:  # One fault may cause both.
+            self.simulation.inject_fault(
+                generator.choice(["cut"] * 4 + ["pause"]),
+                generator.choice(SCHEDULER_IDS),
+                connection.process.node_id,
+                generator.uniform(0, 12),
+            )
 
     def _accept_events(self, events):
         for event in events:
@@ -450,6 +464,7 @@ class Simulation:
         self.cooperative, self.outages, self.handlers, self.faults = Cooperative(directory, seed), {}, [], []
         self.clients = {each.account_id: each for each in (Client(self, index) for index in range(CLIENT_COUNT))}
         self.processes, self.killed_processes, self.drawn_counts = {}, [], collections.Counter()
+        self.last_member_index, self.convicted_ids = FIRST_LAST_MEMBER_INDEX, set()
         self._cut_until_s = collections.Counter()  # By pair of gateways.
 
     def compute_price(self, token_count):
@@ -489,30 +504,34 @@ class Simulation:
             await asyncio.sleep(0.5)
 
     async def _inject_faults(self):
-        generator, loop, end_s = self.generator, asyncio.get_running_loop(), time.time() + FAULT_DURATION_S
+        generator, end_s = self.generator, time.time() + FAULT_DURATION_S
         kill_count, mean_gap_s = generator.choice([0, 0, 1, 1, 3]), generator.choice([2, 6])
         while (delay_s := generator.expovariate(1 / mean_gap_s)) < end_s - time.time():
             await asyncio.sleep(delay_s)
-            process, peer = generator.sample(list(self.processes.values()), 2)
-            kind = generator.choice(["cut", "cut", "reset", "pause", "store", *["kill"] * (kill_count > 0)])
+            may_kill = len(self.killed_processes) < kill_count
+            kind = generator.choice(["cut", "cut", "reset", "pause", "store", "conviction", *["kill"] * may_kill])
             duration_s = generator.choice([0.6, generator.uniform(0, 12), generator.uniform(0, 30)])
-            self.faults.append(
-                (round(time.time() % 1000, 2), kind, process.node_id, peer.node_id, round(duration_s, 2))
-            )
-            if kind == "cut":
-                self._cut_until_s[frozenset((process.node_id, peer.node_id))] = time.time() + duration_s
-            elif kind == "reset" and (endpoint := process.endpoints.get(peer.node_id)):
-                generator.choice([endpoint, endpoint.peer]).close()
-            elif kind == "pause":
-                process.pause()
-                loop.call_later(duration_s, process.resume)
-            elif kind == "store":
-                process.store.is_partitioned = True
-                loop.call_later(duration_s, setattr, process.store, "is_partitioned", False)
-            elif kind == "kill" and not process.is_killed:
-                kill_count -= 1
-                self._kill_process(process, duration_s)
+            self.inject_fault(kind, *generator.sample(GATEWAY_IDS, 2), duration_s)
         await asyncio.sleep(30)
+
+    def inject_fault(self, kind, node_id, peer_id, duration_s):
+        loop, process = asyncio.get_running_loop(), self.processes[node_id]
+        self.faults.append((round(time.time() % 1000, 2), kind, node_id, peer_id, round(duration_s, 2)))
+        if kind == "cut":
+            self._cut_until_s[frozenset((node_id, peer_id))] = time.time() + duration_s
+        elif kind == "reset" and (endpoint := process.endpoints.get(peer_id)):
+            self.generator.choice([endpoint, endpoint.peer]).close()
+        elif kind == "pause":
+            process.pause()
+            loop.call_later(duration_s, process.resume)
+        elif kind == "store":
+            process.store.is_partitioned = True
+            loop.call_later(duration_s, setattr, process.store, "is_partitioned", False)
+        elif kind == "conviction":
+            self.convicted_ids.add(f"{self.last_member_index:064x}")
+            self.last_member_index += 1
+        elif kind == "kill" and not process.is_killed:
+            self._kill_process(process, duration_s)
 
     def _kill_process(self, process, duration_s):
         process.pause()
@@ -529,16 +548,21 @@ class Simulation:
         asyncio.get_running_loop().call_later(duration_s, restart_process)
 
     async def list_violations(self):
-        reader, violations, total_charge = self.cooperative.reader, [], 0
+        reader, violations, total_charge, total_subsidy = self.cooperative.reader, [], 0, 0
         violations += (await reader.check_conservation()).violations
         balances = {each.account_id: each for each in await reader.list_balances()}
         records = await self._read_records()
         for account_id, client in self.clients.items():
             charge = balances[account_id].spent_credit - balances[account_id].refunded_credit
             total_charge += charge
+            latest_records = {each.request_id: each for each in reversed(records[account_id])}
             views = [await self._look_up(each) for each in {each.client_request_id for each in records[account_id]}]
             shown_credit = sum(job.credit for view in views if view and not view.is_subsidized for job in view.jobs)
-            violations += (f"{account_id}: {each}" for each in self._check_client(client, charge, shown_credit))
+            subsidy = sum(map(get_subsidy, latest_records.values()))
+            total_subsidy += subsidy
+            violations += (
+                f"{account_id}: {each}" for each in self._check_client(client, charge, subsidy, shown_credit)
+            )
             for job in (job for record in records[account_id] for job in record.jobs):
                 receipt = job.signed_receipt.receipt
                 if job.credit > self.drawn_counts[receipt.ticket_id] * self.manifest.content.credit_per_token:
@@ -547,11 +571,20 @@ class Simulation:
         pay = sum(each.pending_credit + each.settled_credit for each in (await reader.list_members()).values())
         if pay != total_charge + treasury.spent_credit - treasury.refunded_credit:
             violations.append(f"the members have {pay=}, which differs from {total_charge=} and the subsidies")
-        if treasury.spent_credit and not self.killed_processes:
+        if treasury.spent_credit - treasury.refunded_credit > total_subsidy and not (
+            self.killed_processes or self._has_long_fence()
+        ):
             violations.append(f"the treasury has paid {treasury.spent_credit} without a crash")
         return violations
 
-    def _check_client(self, client, charge, shown_credit):
+    def _has_long_fence(self):
+        """Whether a gateway may have been fenced for so long that the treasury took over its provisional charges."""
+        durations_s = collections.Counter()
+        for _, kind, node_id, _, duration_s in self.faults:
+            durations_s[node_id] += duration_s * (kind in ("pause", "store"))
+        return max(durations_s.values(), default=0) > ORPHAN_TIMEOUT_S - 10
+
+    def _check_client(self, client, charge, subsidy, shown_credit):
         for index, token_ids in client.token_ids.items():
             first_id = token_ids[0] - (token_ids[0] - 3) % MAX_TOKEN_COUNT if token_ids else 0
             if token_ids != list(range(first_id, first_id + len(token_ids))):
@@ -564,11 +597,11 @@ class Simulation:
             counts = [count for process, count in generation.counts_by_process.items() if not process.is_killed]
             may_lack_both_halves = len(self.killed_processes) > 1 and len(counts) < len(generation.counts_by_process)
             min_charge += 0 if may_lack_both_halves else self.compute_price(max(counts, default=0))
-        if not min_charge <= charge <= max_charge:
+        if not min_charge - subsidy <= charge <= max_charge:
             yield f"{charge=} is outside {min_charge} to {max_charge}"
         if charge > client.credit and len(client.generations) == 1:
             yield f"{charge=} exceeds the limit of {client.credit}"
-        if shown_credit != charge:
+        if not charge <= shown_credit <= charge + subsidy:
             yield f"the lookups show {shown_credit}, and not {charge=}"
 
     async def _read_records(self):
@@ -580,6 +613,11 @@ class Simulation:
     async def _look_up(self, request_id):
         with contextlib.suppress(NotFoundError):
             return await self.cooperative.reader.get_request(request_id)
+
+
+def get_subsidy(record):
+    """Return the part of a repeated answer that the treasury pays."""
+    return sum(job.credit for job in record.jobs[len(record.jobs) - record.subsidized_job_count :])
 
 
 def load_model(directory):

@@ -346,6 +346,16 @@ async def test_hold_ends_after_30_s():
 
 
 @run_in_virtual_time
+async def test_hold_outlasts_an_attachment_that_the_store_has_not_recorded():
+    with start_scheduler() as (server, open_stream, _):
+        key, server._node.registry.store.is_partitioned = await open_stream(), True
+        await asyncio.sleep(25)
+        await attach_frontend(server, frontend := mock.Mock(peer_id="second", is_closed=False), 7, key)
+        await asyncio.sleep(15)
+        assert is_held(server, key) and frontend.send.call_args_list == [mock.call(messages.FenceStream(7))]
+
+
+@run_in_virtual_time
 async def test_account_with_too_many_holds_loses_only_its_own_oldest():
     with start_scheduler() as (server, open_stream, _):
         keys = [await open_stream("bob")] + [await open_stream() for _ in range(257)]

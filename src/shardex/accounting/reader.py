@@ -99,7 +99,7 @@ class LedgerReader:
             [job for part in parts for job in part.jobs],
             any(part.tainted for part in parts),
             sum(part.fee for part in parts),
-            parts[0].is_subsidized,
+            any(part.is_subsidized for part in parts),
             parts[-1].is_interim or any(part.is_interim and job.credit for part in parts for job in part.jobs),
         )
 

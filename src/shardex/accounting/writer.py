@@ -32,7 +32,7 @@ from shardex.accounting.allowances import Allowances, Reservation, WithdrawalPla
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.migration import require_supported_format
-from shardex.accounting.overview import OVERVIEW_INTERVAL_S, OverviewBuilder, read_overview
+from shardex.accounting.overview import OVERVIEW_INTERVAL_S, OverviewBuilder
 from shardex.accounting.ring import HEARTBEAT_INTERVAL_S, MAX_OBSERVATION_GAP_S, RING_SELECTORS, WriterRing
 from shardex.accounting.seals import SealedRequestError, read_sealed_ids
 from shardex.accounting.standings import Standings
@@ -222,13 +222,6 @@ class LedgerWriter:
     async def load_standings(self, member_ids: Collection[str]) -> None:
         """Read these standings now, so that the first `get_standing` of each is not empty."""
         await self._standings.load_standings(member_ids)
-
-    async def read_oldest_check_time_s(self) -> float:
-        """Return the Unix time before which no check of the co-op was opened that still awaits its verdict.
-
-        A stalled writer counts from its last write, because its provisional checks and queued records are not due yet.
-        """
-        return min(time.time(), (await read_overview(self._store)).evidence_time_s)
 
     async def read_latest_time_s(self) -> float:
         """Return the latest Unix time on any gateway's clock, as of its last write."""

@@ -57,6 +57,10 @@ class Batch:
                 task.cancel()
         return b"".join(self._body_parts)
 
+    @property
+    def is_admitted(self) -> bool:
+        return self._is_admitted.is_set()
+
     def record_token(self, index: int) -> None:
         self._generating_indexes.add(index)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import itertools
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -14,6 +15,8 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 from shardex.model.selection import SelectedToken, SelectorOptions
 from shardex.model.text.grammar import Constraint
+
+_opening_counts = itertools.count(1)
 
 
 @dataclasses.dataclass(slots=True)
@@ -52,6 +55,11 @@ class Choice:
     def list_part_records(self) -> list[asyncio.Future[RequestRecord | None]]:
         return list(filter(None, [self.earlier_record, *self.part_records]))
 
+    def count_opening(self) -> None:
+        """A repeat shares the owner of its discarded choice, so the count is that of the whole process."""
+        if self.hold:
+            self.hold = replace(self.hold, opening_count=next(_opening_counts))
+
     def repeat_choice(self, discarded: "Choice", is_convicted: Callable[[str], bool]) -> None:
         """If the output of `discarded` was never sent, one request ID finds the jobs of both.
 
@@ -60,8 +68,9 @@ class Choice:
         if (record := discarded.result_record) and discarded.may_be_sent:
             honest_jobs = (job for job in record.jobs if not is_convicted(job.signed_receipt.receipt.member_id))
             self.prepaid_credit = sum(job.credit for job in honest_jobs)
-        elif record:
+        elif discarded.request_id:
             self.continuation, self.hold = Continuation(discarded.request_id, [], 0, 0, []), discarded.hold
+        if record and self.continuation:
             self.earlier_record = asyncio.get_running_loop().create_future()
             unpaid_jobs = [replace(job, credit=0) for job in record.jobs]
             self.earlier_record.set_result(replace(record, jobs=unpaid_jobs, fee=0))

@@ -4,7 +4,7 @@
 - Each choice is a generation of its own, with its own record.
 - The manifest must still be trusted when a token or a finished answer is sent.
 - A non-streamed answer whose member is convicted before it is sent is generated once more, under the same request
-  ID, if the account can pay.
+  ID, if the account can pay. So is each choice of a batch whose scheduler stops or is lost.
 """
 
 import asyncio
@@ -29,7 +29,7 @@ from shardex.gateway.frontend.connections import MIN_KEEPALIVE_IDLE_S, probe_cli
 from shardex.gateway.frontend.continuation import ContinuedChoice, join_part_records
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.dispatch import Dispatcher
-from shardex.gateway.frontend.errors import ChatContextLengthError
+from shardex.gateway.frontend.errors import ChatContextLengthError, StreamFencedError
 from shardex.gateway.frontend.event_ids import ChoiceCursor, ResponseCursor
 from shardex.gateway.frontend.formats.completions_encoder import CompletionsEncoder
 from shardex.gateway.frontend.formats.encoder import ResponseEncoder
@@ -96,7 +96,7 @@ class _Input:
     constraint: Constraint | None
     held: HeldRequest | None
     choices: dict[int, Choice] = dataclasses.field(default_factory=dict)  # The latest of each index.
-    discarded_choices: dict[int, Choice] = dataclasses.field(default_factory=dict)  # At a conviction.
+    discarded_choices: dict[int, Choice] = dataclasses.field(default_factory=dict)  # Those that are repeated.
 
     @property
     def cursor(self) -> ResponseCursor | None:
@@ -299,7 +299,7 @@ class CompletionRoutes:
         if (cursor := prepared.cursor) and cursor.request_id and cursor.has_events:
             encoder.created_at_s = cursor.created_at_s
             response.name_response(cursor.request_id, True)
-        generate_choice = functools.partial(self._generate_choice, prepared, response)
+        generate_choice = functools.partial(self._dispatch_choice, prepared, response)
         generation = batch.generate_choices(generate_choice) if batch else generate_choice(0)
         if stream:
             return await stream.send_response(generation, started)
@@ -346,7 +346,32 @@ class CompletionRoutes:
             )
         return prompts
 
-    async def _generate_choice(self, prepared: _Input, response: _Response, index: int) -> bytes:
+    async def _dispatch_choice(self, prepared: _Input, response: _Response, index: int) -> bytes:
+        """Once a batch is admitted, it is too late to repeat the whole request at another scheduler."""
+        held, batch = prepared.held, response.batch
+
+        async def generate_choice(link: SchedulerLink) -> bytes:
+            try:
+                return await self._generate_choice(prepared, response, index, link)
+            except UnavailableError:
+                if batch and not response.stream and (choice := prepared.choices[index]).is_admitted:
+                    prepared.discarded_choices[index] = choice
+                raise
+
+        link = held.holds[index].link if held and index in held.holds else response.link
+        try:
+            return await generate_choice(link)
+        except UnavailableError as error:
+            is_lost = not isinstance(error, StreamFencedError) and (error.is_during_takeover or not link.is_reachable())
+            if response.stream or not (is_lost and batch and batch.is_admitted):
+                raise
+        if held:
+            held.holds.pop(index, None)
+        return await self._dispatcher.dispatch_request(
+            prepared.manifest, prepared.account_id, prepared.parameters, generate_choice, bool(held)
+        )
+
+    async def _generate_choice(self, prepared: _Input, response: _Response, index: int, link: SchedulerLink) -> bytes:
         """Run one generation. Once its receipts are durable, return what is left to send."""
         parameters, stream, batch = prepared.parameters, response.stream, response.batch
         choice = prepared.create_choice(index, self._trust.is_convicted)
@@ -375,7 +400,6 @@ class CompletionRoutes:
         sink = ChoiceSink(create_output, token_stream, is_ready, handle_first_token, handle_end)
         if response.cursor and token_stream:
             sink.cursor = ChoiceCursor(response.cursor, index)
-        link = prepared.held.holds[index].link if prepared.held and choice.is_attaching else response.link
         if link is not response.link:
             sink.stop_pausing()  # As for any continuation.
         prompts = [] if index else prepared.prompts[1:]

@@ -94,7 +94,7 @@ class EventStream:
                 self._schedule_keepalive(HEADER_DELAY_S)
 
         admitted.add_done_callback(schedule_headers)
-        task.add_done_callback(lambda _: self._wakeup.set())
+        task.add_done_callback(self._handle_end)
         try:
             await self._wakeup.wait()
             if not self._queue:
@@ -152,6 +152,11 @@ class EventStream:
         self._error, self._is_direct = self._error or error, False
         self._queue = collections.deque((event, None, None) for event, on_sent, _ in self._queue if not on_sent)
         self._wakeup.set()
+
+    def _handle_end(self, task: asyncio.Task[bytes]) -> None:
+        self._wakeup.set()
+        if not task.cancelled():
+            task.exception()  # Marks it as retrieved, because the client may have left.
 
     async def _send_next_event(self) -> None:
         """Write one queued event, or wait until the queue, the socket or the generation changes."""

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
-from msgspec.structs import replace
-
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
@@ -119,8 +117,7 @@ class TokenStream:
         choice, sink = self.choice, self.sink
         if choice.hold and (part := choice.held_part):
             return messages.AttachStream(self.stream_id, choice.hold, part.request_id, part.attachment_count)
-        if choice.hold:
-            choice.hold = replace(choice.hold, opening_count=choice.hold.opening_count + 1)
+        choice.count_opening()
         self._report_earlier_records()
         vocabulary_size = choice.manifest.content.architecture.vocabulary_size
         return messages.OpenStream(

@@ -45,7 +45,7 @@ class HoldKey(Struct, frozen=True, array_like=True):
     request_digest: bytes
     choice_index: int
     owner_id: bytes = b""  # Random, for one response of one front end; see `ledger.ownership`.
-    opening_count: int = 0  # That front end's streams of this choice so far.
+    opening_count: int = 0  # It rises with each stream that the front end opens.
 
 
 class HeldPart(Struct, frozen=True, array_like=True):

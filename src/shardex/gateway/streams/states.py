@@ -27,6 +27,7 @@ class Event(enum.IntEnum):
     CLOSE = enum.auto()  # At the scheduler, also the timeout of a lost front end.
     ATTACH = enum.auto()
     DETACH = enum.auto()  # The front end, or its client's connection, is lost.
+    RETRY = enum.auto()  # An attachment waits for the store, so its client may have to try again.
     DELIVER = enum.auto()  # A front end has written the whole output.
     RELEASE = enum.auto()  # A timeout, an eviction, a cancellation, or a failure that no continuation would overcome.
 
@@ -89,10 +90,10 @@ SCHEDULER_TRANSITIONS: Mapping[SchedulerState, Mapping[Event, SchedulerState]] =
 _HOLD_ENDINGS = {Event.ABORT: _H.ENDING, Event.CLOSE: _H.RELEASED, Event.RELEASE: _H.RELEASED}
 HOLD_TRANSITIONS: Mapping[HoldState, Mapping[Event, HoldState]] = {
     _H.ATTACHED: {Event.ATTACH: _H.ATTACHED, Event.DETACH: _H.HELD, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
-    _H.HELD: {Event.ATTACH: _H.ATTACHED, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
-    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
+    _H.HELD: {Event.ATTACH: _H.ATTACHED, Event.RETRY: _H.HELD, Event.DELIVER: _H.DELIVERED, **_HOLD_ENDINGS},
+    _H.DELIVERED: {Event.ATTACH: _H.DELIVERED, Event.RETRY: _H.DELIVERED, Event.RELEASE: _H.RELEASED},
     _H.ENDING: {Event.RESULT: _H.INTERRUPTED, Event.RELEASE: _H.RELEASED},
-    _H.INTERRUPTED: {Event.ATTACH: _H.INTERRUPTED, Event.RELEASE: _H.RELEASED},
+    _H.INTERRUPTED: {Event.ATTACH: _H.INTERRUPTED, Event.RETRY: _H.INTERRUPTED, Event.RELEASE: _H.RELEASED},
     _H.RELEASED: {},
 }
 

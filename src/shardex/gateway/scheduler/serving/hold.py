@@ -215,7 +215,9 @@ class Hold:
             self._apply_event(Event.DELIVER)
         elif attachment is self.latest:
             self._stop_sending()
-            self._apply_event(self._select_close_event(attachment, close))
+            self._apply_event(self._select_close_event(close))
+        if self._is_buffered and self._log.has_result and not (self._receiver or self._may_be_sent()):
+            self._apply_event(Event.CLOSE)  # A client that leaves cannot keep a charge provisional.
         self.close_sink_if_due()
 
     def handle_reply(self, message: messages.StreamMessage) -> None:
@@ -225,6 +227,9 @@ class Hold:
             self._queries.pop(_PROGRESS_QUERY_KEY, None)
         if self.sink:
             self.sink.handle_message(message)
+
+    def restart_timeout(self) -> None:
+        self._apply_event(Event.RETRY)
 
     def release(self) -> None:
         """Refuse further front ends. An attached one continues, as if it had not asked for a hold."""
@@ -255,16 +260,15 @@ class Hold:
                 is_kept = self._paid_count > self.start_count or self.may_be_last_part
                 self._apply_event(Event.RESULT if is_kept else Event.RELEASE)
 
-    def _select_close_event(self, attachment: Attachment, close: messages.CloseStream | None) -> Event:
+    def _select_close_event(self, close: messages.CloseStream | None) -> Event:
         """For the latest front end, which has not delivered the output."""
         if close is None or self._is_continued:
             return Event.DETACH
-        if not self._is_buffered:
-            return Event.ABORT if close.is_interrupted and self.sink else Event.DETACH if close.is_held else Event.CLOSE
-        if self._may_be_sent():
-            return Event.DETACH  # The charge may stand, and a new generation would be charged again.
-        # A client that leaves cannot keep a charge provisional.
-        return Event.DETACH if close.is_held and not attachment.has_result else Event.CLOSE
+        if self._is_buffered:  # If its charge may stand, a new generation would be charged again.
+            return Event.DETACH if close.is_held or self._may_be_sent() else Event.CLOSE
+        if close.is_interrupted and self.sink:
+            return Event.ABORT
+        return Event.DETACH if close.is_held else Event.CLOSE
 
     def _may_be_sent(self) -> bool:
         """Of a buffered output."""

@@ -45,6 +45,7 @@ class HoldOwners:
         change = functools.partial(
             attach_frontend, request_id=hold.request_id, owner_id=owner_id, has_receipts=has_receipts
         )
+        hold.restart_timeout()
         try:
             await self._update_ownership(hold, change)
         except UnavailableError:
