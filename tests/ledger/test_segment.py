@@ -51,8 +51,8 @@ def test_flipped_or_truncated_segment_is_refused(offset, mask):
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(VerificationError, match="version=0x05"):
-        decode_value(b"\x05" + encode_value(Batch())[1:], Batch)
+    with pytest.raises(VerificationError, match="version=0x06"):
+        decode_value(b"\x06" + encode_value(Batch())[1:], Batch)
 
 
 def test_request_id_may_have_a_prefix():

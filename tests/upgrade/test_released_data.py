@@ -36,7 +36,7 @@ OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), node_settings={"
 VOLATILE_FIELDS = {"time_s", "history", "health", "holder_counts", "cell", "partition_id", "scheduler_id"}
 
 
-@pytest.fixture(autouse=True, params=["066d9f5", "e11171c", "1cf7ee6", "0.1.0"])
+@pytest.fixture(autouse=True, params=["de4456cf", "066d9f5", "e11171c", "1cf7ee6", "0.1.0"])
 def extract_fixture(tmp_path, request):
     with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added it.

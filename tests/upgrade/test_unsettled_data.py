@@ -1,4 +1,4 @@
-"""A co-op of 066d9f5 with cells, pending credit, an open check and a dispute; see create_unsettled_fixture.py."""
+"""Co-ops with pending credit, an open check and a dispute; see create_unsettled_fixture.py."""
 
 import contextlib
 import fcntl
@@ -18,18 +18,19 @@ from tests.support import wait_until
 from tests.upgrade.test_released_data import OPTIONS
 
 
-@pytest.fixture(params=["sqlite", "etcd"])
+@pytest.fixture(params=["066d9f5-sqlite", "066d9f5-etcd", "de4456cf-sqlite", "de4456cf-etcd"])
 def options(tmp_path, request, monkeypatch):
+    release, store = request.param.split("-")
     allocate_port = PortAllocator.allocate_port
     monkeypatch.setattr(PortAllocator, "allocate_port", lambda ports, _=0, count=1: allocate_port(ports, 0, count))
-    with tarfile.open(Path(__file__).with_name(f"release-066d9f5-{request.param}.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added it.
         archive.extractall(tmp_path)
     with contextlib.chdir(tmp_path), open(Path(tempfile.gettempdir()) / "shardex-etcd-fixture.lock", "w") as lock_file:
-        if request.param == "etcd":
+        if store == "etcd":
             require_etcd()
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # Its disks name fixed ports.
-        yield replace(OPTIONS, store=request.param, gateway_count=2)
+        yield replace(OPTIONS, store=store, gateway_count=2 if release == "066d9f5" else 8)
 
 
 def summarize_members(members):

@@ -10,7 +10,8 @@ from shardex.errors import UnavailableError, VerificationError
 
 ValueT = TypeVar("ValueT")
 
-FORMAT_VERSION = b"\x04"
+FORMAT_VERSION = b"\x05"
+_READABLE_VERSIONS = (b"\x04", FORMAT_VERSION)  # Version 5 only added keys, and trailing fields with defaults.
 EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x03")  # See `accounting.migration` and `ledger.migration`.
 MIN_COMPRESSED_SIZE_BYTES = 512
 _COMPRESSION_MARKER = b"\xc1"  # MessagePack never uses this byte.
@@ -32,7 +33,7 @@ def encode_compressed_value(value: object) -> bytes:
 def decode_value(encoded: bytes, value_type: type[ValueT]) -> ValueT:
     if encoded[:1] in EARLIER_FORMAT_VERSIONS:
         raise UnavailableError(f"the ledger has format version={encoded[0]} until a coordinator migrates it")
-    if encoded[:1] != FORMAT_VERSION:
+    if encoded[:1] not in _READABLE_VERSIONS:
         raise VerificationError(
             f"ledger value has format version=0x{encoded[:1].hex()}; expected 0x{FORMAT_VERSION.hex()}"
         )

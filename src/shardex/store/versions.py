@@ -15,7 +15,7 @@ from shardex.store.interface import ROLLBACK_KEY, Selector, Store
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FORMAT_VERSION_KEY = "format-version"  # Absent in version 1.
 MAX_WRITE_INTERVAL_S = 8.0  # A running coordinator or gateway of any release writes more often.
 UPGRADE_STEPS = (
