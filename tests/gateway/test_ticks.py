@@ -103,7 +103,7 @@ async def test_busy_front_end_sends_a_heartbeat_per_tick_and_keeps_its_lease(cpu
             0.2, link.handle_message, channel, messages.HeartbeatReply(heartbeat.sequence, True)
         )
 
-    link.handle_connect(channel := SimpleNamespace(send=answer_heartbeat))
+    link.handle_connect(channel := SimpleNamespace(send=answer_heartbeat, is_closed=False))
     with mock.patch.object(
         scheduler_links, "get_heartbeat_delay_s", lambda phase_s: ticks.get_heartbeat_delay_s(phase_s) + lag_s
     ):
