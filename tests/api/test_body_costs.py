@@ -101,18 +101,36 @@ def test_keys_whose_integer_hashes_collide_are_refused_at_the_first():
         parse_body(json.dumps({"model": "m", "prompt": "", "logit_bias": logit_bias}).encode(), CompletionParameters)
 
 
+async def measure_counted_bytes(body):
+    open_request, request = access.OpenRequest("alice", Counter()), mock.MagicMock(content_length=len(body))
+    request.__getitem__.return_value, request.content.read_nowait.return_value = open_request, body
+    await access.read_body(request)
+    return open_request.size_bytes
+
+
+@pytest.mark.parametrize("text", ["1,2,3\n", '{"a": [{"b": "\\"}]},', "if (a[i]) { f(a, b); }\n"])
+async def test_text_counts_with_its_encoded_size(text):
+    body = json.dumps({"model": "m", "messages": [{"role": "user", "content": text * 20_000}]}).encode()
+    assert await measure_counted_bytes(body) == len(body)
+
+
+@pytest.mark.parametrize(
+    "template", ['{"arguments": "%s"}', r'{"\u0061rguments":"%s"}', r'{"a":"\\","b":[%s0],"c":""}']
+)
+async def test_containers_that_are_decoded_count_also_beside_or_inside_a_string(template):
+    assert await measure_counted_bytes((template % ("[]," * 10_000)).encode()) > 56 * 10_000
+
+
 @pytest.mark.parametrize(
     "value", ["[]", "[[[[0]]]]", "{}", '{"":{"":{"":0}}}', "1000", '"ab"', '"' + "x" * 999 + '\U0001f600"'], ids=len
 )
 async def test_account_is_charged_for_the_decoded_size_of_its_body(value):
     body = f'{{"model":"m","prompt":"","metadata":{{"a":[{",".join([value] * (500_000 // len(value)))}]}}}}'.encode()
-    open_request, request = access.OpenRequest("alice", Counter()), mock.MagicMock(content_length=len(body))
-    request.__getitem__.return_value, request.content.read_nowait.return_value = open_request, body
-    await access.read_body(request)
+    size_bytes = await measure_counted_bytes(body)
     tracemalloc.start()
     try:
         parameters = parse_body(body, CompletionParameters)
         decoded_bytes, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert parameters.metadata and decoded_bytes <= 1.2 * open_request.size_bytes
+    assert parameters.metadata and decoded_bytes <= 1.2 * size_bytes

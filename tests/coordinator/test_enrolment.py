@@ -126,6 +126,24 @@ async def test_member_whose_certificate_expired_enrols_again_with_the_same_ident
     assert (await plane.run_node("member")).node_id == node_id
 
 
+async def test_member_whose_certificate_is_not_valid_yet_enrols_again(plane, monkeypatch):
+    monkeypatch.setattr(runtime, "ROTATION_RETRY_DELAY_S", 0.2)
+    await enrol_directory(plane.directory / "member", await create_invitation(plane.operator))
+    with mock.patch("shardex.trust.certificates.MAX_CLOCK_SKEW", datetime.timedelta(days=-13)):
+        replace_certificate(plane, "member", datetime.timedelta(days=110))
+    node = await asyncio.wait_for(plane.run_node("member"), 30)
+    await wait_until(lambda: node.trust.has_lease, 30)
+
+
+@pytest.mark.parametrize(("start_days", "end_days"), [(-7, 90), (-7, 365_000), (13, 110), (20_000, 20_090)])
+async def test_start_of_validity_is_read_from_the_certificate(plane, start_days, end_days):
+    directory = NodeDirectory(plane.directory / "member")
+    await enrol_directory(directory.path, await create_invitation(plane.operator))
+    with mock.patch("shardex.trust.certificates.MAX_CLOCK_SKEW", datetime.timedelta(days=-start_days)):
+        replace_certificate(plane, "member", datetime.timedelta(days=end_days))
+    assert directory.read_certificate_start_s() == pytest.approx(time.time() + start_days * 86400, abs=600)
+
+
 async def rotate_authority(plane):
     await plane.stop_node("coordinator-0")
     plane.operator.rotate_authority()

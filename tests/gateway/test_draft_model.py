@@ -47,6 +47,16 @@ def test_draft_model_with_another_vocabulary_is_refused(model_directory, tmp_pat
         pack_model(model_directory, "a", Identity.generate(), PackingOptions(draft_directory=path.parent))
 
 
+def test_draft_model_may_list_its_added_tokens_separately(model_directory, tmp_path):
+    """A vocabulary translated from GGUF has them in `model.vocab` too."""
+    path = shutil.copytree(model_directory, tmp_path / "draft") / "tokenizer.json"
+    tokenizer = json.loads(path.read_text())
+    del tokenizer["model"]["vocab"][tokenizer["added_tokens"][0]["content"]]
+    path.write_text(json.dumps(tokenizer))
+    packed = pack_model(model_directory, "a", Identity.generate(), PackingOptions(draft_directory=path.parent))
+    assert b"draft" in packed.manifest.signed.payload
+
+
 @pytest.mark.parametrize("sampling", [Sampling(), Sampling(0.7, 1, 1), Sampling(0.7, top_k=3)])
 async def test_prediction_is_that_of_a_fresh_cache_after_any_rollbacks(draft_block, sampling):
     async def run_stream(generator):

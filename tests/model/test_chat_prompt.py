@@ -1,5 +1,7 @@
 """Conversations that a chat template would misread or refuse as the client sent them."""
 
+from unittest import mock
+
 import pytest
 
 from shardex.model.text.chat_prompt import render_chat_prompt
@@ -29,6 +31,28 @@ def create_turn(call_ids, result_ids):
 def test_results_follow_the_order_of_their_calls(call_ids, result_ids, expected):
     tokenizer = ModelTokenizer({"chat_template.jinja": TEMPLATE})
     assert render_chat_prompt(tokenizer, create_turn(call_ids, result_ids) * 2, {}) == expected * 2
+
+
+@pytest.mark.parametrize(
+    ("call_ids", "result_ids", "expected"),
+    [
+        ("abc", "cab", "?tCcAaBb"),
+        ("abc", "b", "?tACBb"),
+        ("ab", "", "?tAB"),
+        ("aab", "aba", "?tAaCbBa"),
+        ("abc", "ybx", "?tAyBbCx"),
+        ("a", "aa", "?tAaa"),
+    ],
+)
+def test_harmony_history_has_each_call_before_its_result(call_ids, result_ids, expected):
+    template = TEMPLATE.replace(
+        b"{% for c in m.tool_calls %}", b"{{ m.thinking }}{% for c in (m.tool_calls or [])[:1] %}"
+    )
+    tokenizer = ModelTokenizer({"chat_template.jinja": template})
+    tokenizer.reply_format = mock.Mock(is_harmony=True)
+    messages = create_turn(call_ids, result_ids)
+    messages[1]["content"] = "t"
+    assert render_chat_prompt(tokenizer, messages * 2, {}) == expected * 2
 
 
 def test_later_system_message_joins_the_users_turn_if_roles_must_alternate():

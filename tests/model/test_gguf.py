@@ -1,9 +1,11 @@
 """A GGUF file is published with its own values, settings and tokenizer, or refused by name."""
 
+import functools
 import itertools
 import random
 
 import gguf
+import huggingface_hub
 import numpy as np
 import pytest
 from gguf import GGMLQuantizationType as GgufType
@@ -177,6 +179,20 @@ def test_penalty_and_named_templates_are_applied(tmp_path, source):
     tokenizer, _ = load_tokenizer(tmp_path, source, settings)
     assert tokenizer.sampling_defaults.repetition_penalty == 1.05
     assert tokenizer.render_chat([], tools=["tool"]) == "tool"
+
+
+def test_keys_of_ollamas_converter_are_accepted(tmp_path, source):
+    settings = {f"tokenizer.ggml.add_{name}_token": False for name in ("padding", "unknown", "mask", "seperator")}
+    write_gguf(tmp_path / "model.gguf", source[1] | settings | {"tokenizer.ggml.eos_token_ids": [2, 7]}, source[2])
+    assert pack_file(tmp_path / "model.gguf")[0].eos_token_ids == (0, 2, 7)
+
+
+def test_unusable_assets_cache_is_named(tmp_path, source, monkeypatch):
+    write_gguf(tmp_path / "model.gguf", source[1], source[2])
+    create_path = functools.partial(huggingface_hub.cached_assets_path, assets_dir=tmp_path / "model.gguf" / "assets")
+    monkeypatch.setattr("shardex.model.checkpoints.gguf_directory.cached_assets_path", create_path)
+    with pytest.raises(InvalidInputError, match="HF_ASSETS_CACHE"):
+        pack_file(tmp_path / "model.gguf")
 
 
 def test_shared_expert_of_size_0_is_absent(tmp_path):

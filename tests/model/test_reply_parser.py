@@ -373,6 +373,9 @@ OBJECT = {"type": "object", "properties": {"x": STRING, "n": INTEGER}}
         {"patternProperties": {"(((x{999}){999}){999})|(": STRING}, "properties": {"n": INTEGER}},
         {"properties": {"y": {"anyOf": [INTEGER, STRING]}, "x": {"$ref": "#/properties/y/anyOf/1"}}},
         {"if": {"required": ["kind"]}, "then": OBJECT},
+        {**OBJECT, "if": {"required": ["y"]}, "then": {"properties": {"x": {"type": "null"}}}},
+        {**OBJECT, "anyOf": [{"required": ["x"]}, {"properties": {"x": {"type": "null"}}}]},
+        {"patternProperties": {"[" * 200: STRING}, "properties": {"n": INTEGER}},
         {
             "oneOf": [
                 {"properties": {"kind": {"const": "count"}, "x": INTEGER, "n": STRING}},
@@ -385,6 +388,15 @@ def test_composed_schema_gives_an_xml_value_its_type(schema):
     call = write_xml_call({"kind": "label", "x": "1", "n": "2"})
     (arguments,) = parse_reply(call, schemas={"f": schema}).arguments
     assert json.loads(arguments) == {"kind": "label", "x": "1", "n": 2}
+
+
+@pytest.mark.parametrize("quantifier", ["+", "+?", "{1,}", "{1,2}", "{2}"])
+@pytest.mark.parametrize(("prefix", "depth"), [("", 12), ("", 30), ("(?i)", 0)])
+def test_pattern_that_expands_is_not_compiled(monkeypatch, quantifier, prefix, depth):
+    monkeypatch.setattr("shardex.model.text.parameter_types.compile_pattern", compile_pattern := mock.Mock())
+    pattern = prefix + "(" * depth + "x" + f"){quantifier}" * depth
+    assert ParameterType({"patternProperties": {pattern: STRING}}, "x", {}).is_string
+    compile_pattern.assert_not_called()
 
 
 def test_any_schema_is_read_with_bounded_work(monkeypatch):

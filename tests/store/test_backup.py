@@ -17,7 +17,7 @@ from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, UnavailableError, VerificationError
 from shardex.registry.access import add_api_key, find_api_key
 from shardex.registry.registry import Registry
-from shardex.store.backup import MAGIC, create_backup, restore_backup
+from shardex.store.backup import BACKUP_COUNT_PREFIX, MAGIC, _read_backup, create_backup, restore_backup
 from shardex.store.connect import open_store
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.table import Table
@@ -45,13 +45,21 @@ async def backup_path(tmp_path):
     return tmp_path / "backup"
 
 
+def require_same_content(path, restored_path):
+    """A backup of a restored store adds only its own count."""
+    values, restored_values = (_read_backup(each).values for each in (path, restored_path))
+    (count_key,) = values.keys() - restored_values.keys()
+    assert count_key.startswith(BACKUP_COUNT_PREFIX) and values.pop(count_key) == (1).to_bytes(8)
+    assert list(values.items()) == list(restored_values.items())
+
+
 async def test_backup_restores_into_either_store(store, backup_path, tmp_path):
     await restore_backup(store, backup_path)
     table = Table(store, "table", int)
     await table.refresh()
     assert table.rows == ROWS
     await create_backup(store, tmp_path / "second", get_values, get_revision)
-    assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()
+    require_same_content(tmp_path / "second", backup_path)
 
 
 async def test_restore_never_overwrites_a_store(sqlite_store, backup_path):
@@ -83,7 +91,7 @@ async def test_interrupted_restore_is_detected_and_repeatable(sqlite_store, back
         await create_backup(sqlite_store, tmp_path / "second", get_values, get_revision)
     await restore_backup(sqlite_store, backup_path)
     await create_backup(sqlite_store, tmp_path / "second", get_values, get_revision)
-    assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()
+    require_same_content(tmp_path / "second", backup_path)
 
 
 async def back_up_ledger(store, path):
@@ -112,6 +120,33 @@ async def test_backup_replaces_only_an_earlier_one(sqlite_store, tmp_path):
         await back_up_ledger(restored_store, tmp_path / "new")
     await back_up_ledger(restored_store, tmp_path / "old")
     await restored_store.close()
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+async def test_backup_of_lost_writes_is_kept_when_the_revision_passes_it(sqlite_store, tmp_path, is_rollback):
+    await require_current_format(sqlite_store)
+    for name in ("old", "new"):
+        await sqlite_store.transact({}, {name: b""})
+        await back_up_ledger(sqlite_store, tmp_path / name)
+    content, restored_store = (tmp_path / "new").read_bytes(), open_store(f"sqlite://{tmp_path}/restored.db")
+    try:
+        await restore_backup(restored_store, tmp_path / "old", is_rollback)
+        for _ in range(3):
+            for _ in range(10):
+                await restored_store.transact({}, {"later": b""})
+            await back_up_ledger(restored_store, tmp_path / "old")
+            with pytest.raises(InvalidInputError, match="later state"):
+                await back_up_ledger(restored_store, tmp_path / "new")
+    finally:
+        await restored_store.close()
+    assert (tmp_path / "new").read_bytes() == content
+
+
+async def test_store_that_cannot_write_is_backed_up(sqlite_store, backup_path, tmp_path, monkeypatch):
+    await restore_backup(sqlite_store, backup_path)
+    monkeypatch.setattr(sqlite_store, "transact", mock.AsyncMock(side_effect=[None, UnavailableError("disk is full")]))
+    await create_backup(sqlite_store, tmp_path / "second", get_values, get_revision)
+    assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()
 
 
 async def test_backup_after_lost_writes_holds_no_valid_earlier_key(sqlite_store, tmp_path):

@@ -2,8 +2,10 @@
 
 import base64
 import contextlib
+import datetime
 import fcntl
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -27,6 +29,9 @@ if TYPE_CHECKING:
 _TRUST_FORMAT_VERSION = 1
 _KEY_PREFIX = "shardex-ed25519-1:"
 _EXPIRY_PREFIX = "expires_at_s="
+_CERTIFICATE_PATTERN = re.compile(r"-----BEGIN CERTIFICATE-----([^-]+)")
+# RFC 5280: Validity is a sequence of two times. The first is a UTCTime, or from 2050 on a GeneralizedTime.
+_NOT_BEFORE_PATTERN = re.compile(rb"\x30[\x1e\x20\x22](?:\x17\x0d(\d{12})|\x18\x0f(\d{14}))Z")
 # RFC 8410: the PKCS #8 encoding of an Ed25519 private key is this prefix followed by the seed.
 _PKCS8_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
 
@@ -109,6 +114,15 @@ class NodeDirectory:
             return float(self.certificate_path.read_text().partition("\n")[0].removeprefix(_EXPIRY_PREFIX))
         except (FileNotFoundError, ValueError):
             return 0.0
+
+    def read_certificate_start_s(self) -> float:
+        """Return the Unix time from which the certificate is valid, or 0 if it is absent or damaged."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            pem = _CERTIFICATE_PATTERN.search(self.certificate_path.read_text())
+            if pem and (match := _NOT_BEFORE_PATTERN.search(base64.b64decode(pem[1]))):
+                digits = (match[2] or b"20" + match[1]).decode()
+                return datetime.datetime.strptime(f"{digits}Z", "%Y%m%d%H%M%S%z").timestamp()
+        return 0.0
 
     def save_invitation(self, invitation_text: str) -> None:
         write_atomically(self.invitation_path, invitation_text.encode())

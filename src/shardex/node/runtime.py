@@ -138,22 +138,25 @@ class Node:
             self._is_authority_rotated.set()
 
     async def _follow_rotations(self) -> None:
-        """Enrol again once the certificate has expired, or under a new authority, which replaces the previous one."""
+        """Enrol again if the certificate is not valid now, or under a new authority, which replaces the earlier."""
         while True:
             await wait_for_event(self._is_authority_rotated, ROTATION_RETRY_DELAY_S)
+            may_be_valid = False
             if self._is_authority_rotated.is_set():
                 cause = "the authority was rotated"
             elif self._has_certificate_expired():
                 cause = "the certificate has expired"
+            elif not self.trust.has_lease and self.directory.read_certificate_start_s() > time.time():
+                cause, may_be_valid = "the certificate is not valid yet: its issuer's or this clock is wrong", True
             else:
                 continue
             try:
                 if not self.directory.invitation_path.exists():
                     raise InvalidInputError("this node has no invitation; run `shardex provision` on its directory")
                 await enrol_node(self.directory, self.config)
-            except UnauthorizedError as error:  # As at a start, since no retry can succeed.
-                raise UnauthorizedError(f"{cause}, and enrolment was refused: {error}") from None
             except (ShardexError, OSError) as error:
+                if isinstance(error, UnauthorizedError) and not may_be_valid:  # As at a start: no retry can succeed.
+                    raise UnauthorizedError(f"{cause}, and enrolment was refused: {error}") from None
                 logger.warning("%s, and enrolment failed: %s", cause, error)
             else:
                 logger.warning("the authority is now %s", self.directory.compute_authority_fingerprint())

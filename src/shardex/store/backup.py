@@ -12,9 +12,18 @@ from typing import IO, NamedTuple
 import msgspec
 from blake3 import blake3
 
-from shardex.errors import InvalidInputError, VerificationError
+from shardex.errors import InvalidInputError, UnavailableError, VerificationError
 from shardex.files import open_atomically
-from shardex.store.interface import RENUMBERING_KEY, ROLLBACK_KEY, Export, Selector, Snapshot, Store, split_into_batches
+from shardex.store.interface import (
+    RENUMBERING_KEY,
+    ROLLBACK_KEY,
+    Entry,
+    Export,
+    Selector,
+    Snapshot,
+    Store,
+    split_into_batches,
+)
 from shardex.store.versions import FORMAT_VERSION, FORMAT_VERSION_KEY, decode_format_version, read_format_version
 
 MAGIC = b"shardex backup 1\n"
@@ -26,6 +35,9 @@ _RESTORE_BATCH_SIZE_BYTES = 256 << 10  # etcd keeps its latest 5,500 transaction
 RESTORE_MARKER_KEY = "restore-in-progress"
 # A random value that the first backup writes. It tells a store, and every restore of it, from an emptied one.
 LINEAGE_KEY = "backup-lineage"
+# Each restore or reset starts a branch of the store's history. A key under this prefix counts one branch's backups,
+# so a backup of lost writes keeps a count that the store never reaches, however far its revision advances.
+BACKUP_COUNT_PREFIX = "backup-count/"
 
 
 class BackupSummary(NamedTuple):
@@ -57,13 +69,14 @@ async def create_backup(
         raise InvalidInputError(f"the store is empty, so {path} was not written; `shardex store restore` fills it")
     if await read_format_version(store) == FORMAT_VERSION:
         await store.transact({LINEAGE_KEY: 0}, {LINEAGE_KEY: secrets.token_bytes(16)})
+        with contextlib.suppress(UnavailableError):  # A store whose disk is full needs its backup most.
+            await _increment_backup_count(store)
     async with store.export_entries(path.parent) as export:
         with open_atomically(path) as file:
             _write_backup(file, (item for item in get_values(export) if item[0] not in (ROLLBACK_KEY, RENUMBERING_KEY)))
             values = _map_backup(file, path).values
             previous = _read_previous_values(path)
-            is_same_store = LINEAGE_KEY not in previous or previous[LINEAGE_KEY] == values.get(LINEAGE_KEY)
-            if previous and not (is_same_store and get_revision(previous) <= get_revision(values)):
+            if previous and not (_is_ancestor(previous, values) and get_revision(previous) <= get_revision(values)):
                 raise InvalidInputError(
                     f"{path} holds a backup of another store, or of a later state of this one, and was not replaced; "
                     "restore it, move it, or choose another file"
@@ -95,6 +108,25 @@ async def restore_backup(store: Store, path: Path, is_rollback: bool = True) -> 
 async def require_complete_restore(store: Store) -> None:
     """Raise InvalidInputError if `store` holds only part of a backup, whose restore would overwrite newer values."""
     _refuse_interrupted_restore(await store.read(Selector(RESTORE_MARKER_KEY)))
+
+
+async def _increment_backup_count(store: Store) -> None:
+    entries = (await store.read(Selector(ROLLBACK_KEY), Selector(RENUMBERING_KEY))).entries
+    key = BACKUP_COUNT_PREFIX + "".join(entries[name].value.hex() for name in sorted(entries))
+    is_committed = False
+    while not is_committed:  # Another backup may be running.
+        value, revision = (await store.read(Selector(key))).entries.get(key, Entry(b"", 0))
+        is_committed = bool(await store.transact({key: revision}, {key: (int.from_bytes(value) + 1).to_bytes(8)}))
+
+
+def _is_ancestor(previous: Mapping[str, memoryview], values: Mapping[str, memoryview]) -> bool:
+    """Return whether the store that has `values` is the one of which the backup `previous` was taken, or follows it."""
+    is_same_store = LINEAGE_KEY not in previous or previous[LINEAGE_KEY] == values.get(LINEAGE_KEY)
+    return is_same_store and all(
+        int.from_bytes(count) <= int.from_bytes(values.get(key, b""))
+        for key, count in previous.items()
+        if key.startswith(BACKUP_COUNT_PREFIX)
+    )
 
 
 def _refuse_interrupted_restore(snapshot: Snapshot) -> None:

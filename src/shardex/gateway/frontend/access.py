@@ -23,7 +23,9 @@ MAX_OPEN_BODY_BYTES_PER_ACCOUNT = 128 << 20
 UNCOUNTED_DECODED_BYTES = 16 << 10  # Of each request. The limit of open requests bounds their sum.
 # What decoding allocates for each of these characters, which begin a container or a further value.
 _DECODED_BYTES_BY_CHARACTER = {b"{": 200, b"[": 96, b",": 48}
-_MAX_DECODED_BYTES_PER_BYTE = 48  # Those characters may also be part of a string.
+_MAX_DECODED_BYTES_PER_BYTE = 48
+# In a field's string, those characters are only text. The exception is a call's `arguments`, which is decoded again.
+_TEXT_FIELD_PATTERN = re.compile(rb'"(?!arguments")\w++":\s*+"(?:[^"\\]++|\\.)*+"')
 _WIDE_CHARACTER_PATTERN = re.compile(rb"[\xf0-\xf4]|\\u[dD][89abAB]")  # Its string takes 4 bytes per character.
 MAX_RUNNING_QUERY_COUNT = 8
 KEY_CONFIRMATION_INTERVAL_S = 2.0
@@ -87,7 +89,8 @@ def require_admin(caller: ApiKeyRecord) -> None:
 async def read_body(request: web.Request) -> bytes:
     """The account is also charged for the decoded values, which a request keeps until it ends."""
     body = await _read_encoded_body(request)
-    size_bytes = sum(body.count(character) * each for character, each in _DECODED_BYTES_BY_CHARACTER.items())
+    structure = _TEXT_FIELD_PATTERN.sub(b"", body)
+    size_bytes = sum(structure.count(character) * each for character, each in _DECODED_BYTES_BY_CHARACTER.items())
     size_bytes += 4 * len(body) if _WIDE_CHARACTER_PATTERN.search(body) else 0
     size_bytes = min(size_bytes, _MAX_DECODED_BYTES_PER_BYTE * len(body)) - UNCOUNTED_DECODED_BYTES
     request[OPEN_REQUEST_KEY].reserve_bytes(max(size_bytes, 0))

@@ -27,7 +27,11 @@ def create_gguf_directory(path: Path) -> Path:
         raise InvalidInputError(f"{path}: {error}") from None
     except Exception as error:  # The tokenizers package raises this base class.
         raise InvalidInputError(f"{path}: missing or malformed metadata: {error!r:.200}") from None
-    directory = cached_assets_path("shardex", "gguf", blake3(msgspec.json.encode([str(path), files])).hexdigest(16))
+    digest = blake3(msgspec.json.encode([str(path), files])).hexdigest(16)
+    try:
+        directory = cached_assets_path("shardex", "gguf", digest)
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot create a directory in HF_ASSETS_CACHE for {path}: {error}") from None
     for name, content in files.items():
         if not (directory / name).exists():  # A new modification time would interrupt a running `publish`.
             (directory / name).parent.mkdir(exist_ok=True)

@@ -70,11 +70,24 @@ class PackingOptions(NamedTuple):
 
 
 class _TokenizerModel(msgspec.Struct):
-    vocab: Any = None
+    vocab: dict[str, int] | list[Any] | None = None
+
+
+class _AddedToken(msgspec.Struct):
+    id: int
+    content: str
 
 
 class _TokenizerFile(msgspec.Struct):
     model: _TokenizerModel
+    added_tokens: list[_AddedToken] = []
+
+    def has_same_vocabulary(self, other: "_TokenizerFile") -> bool:
+        """A file translated from GGUF repeats its added tokens in `model.vocab`. Only those may differ."""
+        if not (isinstance(self.model.vocab, dict) and isinstance(other.model.vocab, dict)):
+            return self.model.vocab == other.model.vocab
+        added_items = {(token.content, token.id) for token in self.added_tokens + other.added_tokens}
+        return self.model.vocab.items() ^ other.model.vocab.items() <= added_items
 
 
 class _TemplateFile(msgspec.Struct):
@@ -318,12 +331,12 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
 def _open_draft_model(draft_directory: Path, directory: Path) -> tuple[Architecture, PackedFile]:
     """The file is quantized, since a draft's speed matters and its last bits do not."""
     checkpoint = open_checkpoint(draft_directory)
-    vocabularies = [
-        read_json(path, _TokenizerFile).model.vocab
+    tokenizers = [
+        read_json(path, _TokenizerFile)
         for path in (draft_directory / "tokenizer.json", directory / "tokenizer.json")
         if path.is_file()
     ]
-    if len(vocabularies) == 2 and vocabularies[0] != vocabularies[1]:
+    if len(tokenizers) == 2 and not tokenizers[0].has_same_vocabulary(tokenizers[1]):
         raise InvalidInputError(f"the draft model in {draft_directory} has another vocabulary than {directory}")
     architecture = checkpoint.config.architecture
     file = _create_block_file(checkpoint, range(architecture.layer_count), NumericContract(quantization="q8"))

@@ -1,9 +1,10 @@
 """Renders a client's conversation, after rewriting what the model's chat template would drop or refuse."""
 
+import collections
 import functools
 import itertools
 import typing
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Literal
 
 from shardex.errors import InvalidInputError
@@ -115,22 +116,38 @@ def _order_tool_results(messages: Sequence[_Message]) -> list[_Message]:
 
 
 def _split_harmony_calls(messages: Sequence[_Message]) -> list[_Message]:
-    """Harmony's template renders only a message's first call, and refuses one with both reasoning and content."""
-    result: list[_Message] = []
-    unanswered_calls: dict[str, object] = {}  # By ID. Each moves to just before its result.
-    for message in messages:
-        if calls := message.get("tool_calls"):
-            thinking = "\n\n".join(filter(None, [message.get("thinking"), _get_text(message)]))
-            result.append({**message, "content": "", "thinking": thinking, "tool_calls": calls[:1]})
-            unanswered_calls = {call["id"]: call for call in calls}
-            continue
-        if call := unanswered_calls.pop(message.get("tool_call_id", ""), None):
-            if result[-1]["role"] == "assistant":  # Results may come in any order.
-                result[-1] = {**result[-1], "tool_calls": [call]}
-            else:
-                result.append({"role": "assistant", "content": "", "tool_calls": [call]})
-        result.append(message)
-    return result
+    """Harmony's template renders only a message's first call, and gives a result the name of the latest call."""
+    bounds = [*(index for index, message in enumerate(messages) if message.get("tool_calls")), len(messages)]
+    turns = (
+        _split_harmony_turn(messages[start], messages[start + 1 : end]) for start, end in itertools.pairwise(bounds)
+    )
+    return [*messages[: bounds[0]], *itertools.chain.from_iterable(turns)]
+
+
+def _split_harmony_turn(message: _Message, later_messages: Sequence[_Message]) -> Iterator[_Message]:
+    """Yield each call of `message` just before its result. Those without a result come first."""
+    unanswered_calls = dict(enumerate(message["tool_calls"]))
+    call_indexes = collections.defaultdict[object, list[int]](list)  # By ID, which calls may share; the first is last.
+    for index, call in reversed(unanswered_calls.items()):
+        call_indexes[call["id"]].append(index)
+    result_ids = {
+        index: each.get("tool_call_id") for index, each in enumerate(later_messages) if each["role"] == "tool"
+    }
+    calls = {
+        index: unanswered_calls.pop(call_indexes[call_id].pop())
+        for index, call_id in result_ids.items()
+        if call_indexes[call_id]
+    }
+    remaining_calls = iter(unanswered_calls.values())  # Results with unknown IDs answer them in order.
+    calls.update(zip([index for index in result_ids if index not in calls], remaining_calls, strict=False))
+    thinking = "\n\n".join(filter(None, [message.get("thinking"), _get_text(message)]))  # The template refuses both.
+    fields = itertools.chain([{**message, "thinking": thinking}], itertools.repeat({"role": "assistant"}))
+    for call in remaining_calls:
+        yield {**next(fields), "content": "", "tool_calls": [call]}
+    for index, later_message in enumerate(later_messages):
+        if index in calls:
+            yield {**next(fields), "content": "", "tool_calls": [calls[index]]}
+        yield later_message
 
 
 def _get_text(message: _Message) -> str:

@@ -19,7 +19,9 @@ from shardex.model.text.tool_arguments import compile_pattern
 _MAX_VISITED_COUNT = 4096  # Of subschemas, values of `enum` and segments of references.
 _MAX_DEPTH = 32  # References may form a cycle.
 _MAX_PATTERN_COUNT = 8
-_MAX_PATTERN_SIZE = 4096  # Its length, times each count in it, because compiling unrolls counted repetitions.
+_MAX_PATTERN_SIZE = 4096  # Its length, times the copies of each repetition, because compiling unrolls them.
+_REPETITION_PATTERN = re.compile(r"\{(\d+)|\+")  # Each makes one copy more than its minimal count.
+_FLAG_PATTERN = re.compile(r"\(\?[^:=!<]")  # Case folding and verbose mode invalidate the size of a pattern.
 _MAX_PATTERN_LENGTH = 256  # Also of a key that a pattern is applied to.
 _PATTERN_TIMEOUT_S = 0.002
 _TYPE_NAMES = {str: "string", bool: "boolean", int: "integer", float: "number", list: "array", dict: "object"}
@@ -79,7 +81,8 @@ class ParameterType:
         for alternatives in (schema.get("anyOf"), schema.get("oneOf"), conditional_schemas):
             restrictions.append(_unite_types(find_each(alternatives, key)))
         known = [types for types in restrictions if types is not None]
-        return set.intersection(*known) if known else None
+        # A conflict keeps the earlier types: the later ones may be those of an alternative that does not apply.
+        return functools.reduce(lambda earlier, later: earlier & later or earlier, known) if known else None
 
     def _list_own_types(self, schema: dict[str, Any]) -> list[_Types]:
         declared, values = schema.get("type"), self._take_values(schema)
@@ -148,9 +151,10 @@ def _unite_types(alternatives: Iterable[_Types]) -> _Types:
 @functools.lru_cache(1024)
 def _search_pattern(pattern: str, key: str) -> bool | None:
     """Return None if `pattern` is malformed, or costs too much."""
-    if len(pattern) * math.prod(int(count) or 1 for count in re.findall(r"\{(\d+)", pattern)) > _MAX_PATTERN_SIZE:
+    copy_count = math.prod(int(count or 1) + 1 for count in _REPETITION_PATTERN.findall(pattern))
+    if len(pattern) * copy_count > _MAX_PATTERN_SIZE or _FLAG_PATTERN.search(pattern):
         return None
     try:
         return compile_pattern(pattern).search(key, timeout=_PATTERN_TIMEOUT_S) is not None
-    except (regex.error, ValueError, TimeoutError):
+    except (regex.error, ValueError, RecursionError, TimeoutError):
         return None

@@ -49,7 +49,7 @@ _SCHEMES = {
     "tekken": _Scheme((_create_cased_pattern(r"\p{N}", ""),), ignores_merges=True, adds_bos=True),
     "gpt-4o": _Scheme((_create_cased_pattern(r"\p{N}{1,3}", f"{_SUFFIXES}?"),), ignores_merges=True),
 }
-# GGUF names at most three tokens that end a reply. Like llama.cpp, recognize the others by their text.
+# Most files name at most three tokens that end a reply. Like llama.cpp, recognize the others by their text.
 _END_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|return|>", "<|call|>")
 _SAMPLING_NAMES = {
     "temp": "temperature",
@@ -60,14 +60,14 @@ _SAMPLING_NAMES = {
 }
 _TEMPLATE_KEY_PATTERN = re.compile(r"tokenizer\.chat_template(?:\.(\w+))?", re.ASCII)
 _APPLIED_KEY_PATTERN = re.compile(
-    r"tokenizer\.ggml\.(model|pre|tokens|token_type|merges|(bos|eos|eot|eom)_token_id|add_(bos|eos)_token)"
+    r"tokenizer\.ggml\.(model|pre|tokens|token_type|merges|(bos|eos|eot|eom)_token_id|eos_token_ids|add_(bos|eos)_token)"
     rf"|general\.sampling\.({'|'.join(_SAMPLING_NAMES)})|{_TEMPLATE_KEY_PATTERN.pattern}",
     re.ASCII,
 )
 # These describe other kinds of vocabulary or of request, repeat another key, or tune a sampler that must be off.
 _IGNORED_KEY_PATTERN = re.compile(
-    r"tokenizer\.ggml\.(scores|token_type_count|add_sep_token"
-    r"|(unknown|seperator|padding|mask|cls|prefix|suffix|middle|fim_(pre|suf|mid|pad|rep|sep))_token_id)"
+    r"tokenizer\.ggml\.(scores|token_type_count|add_(sep|unknown|sep[ae]rator|padding|mask|cls)_token"
+    r"|(unknown|sep[ae]rator|padding|mask|cls|prefix|suffix|middle|fim_(pre|suf|mid|pad|rep|sep))_token_id)"
     r"|tokenizer\.(chat_templates|huggingface\.json)|general\.sampling\.(xtc_threshold|mirostat_tau|mirostat_eta)"
 )
 _NEUTRAL_VALUES: dict[str, object] = {
@@ -102,6 +102,7 @@ def create_tokenizer_files(metadata: dict[str, Any]) -> dict[str, bytes]:
     config = {"tokenizer_class": "PreTrainedTokenizerFast"}
     config |= {f"{name}_token": tokens[values[key]] for name in ("bos", "eos") if (key := f"{name}_token_id") in values}
     end_ids = {values.get(f"{name}_token_id") for name in ("eos", "eot", "eom")}
+    end_ids.update(values.get("eos_token_ids", ()))  # Ollama's converter writes it.
     end_ids |= {index for index, token in tokenizer.get_added_tokens_decoder().items() if token.content in _END_TOKENS}
     generation: dict[str, Any] = {"eos_token_id": sorted(end_ids - {None})}
     for name, setting in _SAMPLING_NAMES.items():
