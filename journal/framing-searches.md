@@ -67,7 +67,9 @@ The comparison is today's judge with a float32 cache and no test of the conditio
 
 So a colluding neighbour can shield a whole job with one row, but it could before, and that job gets the neighbour checked.
 
-## What remains
+## What remained
+
+The first two items have since been [bounded](bugs/aligned-input-frames-member.md) and [tested at publication](kv-dtype-selection.md). The searches above now also need `--weaken alignment`.
 
 - An attacker who knows a member's errors can align with them, by up to the square root of their number. The tolerance is about 18 deviations, so a wide model has room
   in principle, with either cache. These searches reached about 7. Closing that needs a bound instead of a sample: the gradient of the output along the claimed error, times the largest errors.

@@ -18,7 +18,7 @@ score exceeds a block's floor: later blocks can shrink the error as well as ampl
 **Cost.** An honest member whose edge was missing at both ends has about 84 more checks per gateway, once per period. In screen mode these are screens, which
 raise those requests' `fee`. Its jobs are relayed, and not resumed after a failover, until the count ends.
 
-**Remainder.** A pair that is honest while it is witnessed is never convicted for such errors. It skips about 12 jobs per 200 or more, and saves only precision.
+**Remainder.** A pair that is honest while it is witnessed is never convicted for such errors. It skips about 12 jobs per 200 or more, and saves only precision; see [span-tolerance-pair](span-tolerance-pair.md).
 
 **Tests.** `test_pair_below_the_span_tolerance_is_convicted_however_few_jobs_a_witness_period_has` in `tests/audit/test_simulation.py`, and
 `test_members_of_a_matching_span_are_witnessed_and_drawn_more_often_for_a_number_of_jobs` and

@@ -5,6 +5,9 @@ import pytest
 
 from benchmarks.tolerance.flips import Victim, force_flips, judge_claims, search_jobs
 from benchmarks.tolerance.inputs import Model
+from shardex.audit.judge import judge_jobs
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import encode_tokens
 from shardex.model.standin import write_standin
 
 
@@ -20,6 +23,15 @@ def test_framing_by_flips_that_add_up_over_a_natural_input(standin):
     (job,) = standin.create_job_source(1, "long", np.random.default_rng(0))(1)
     results = judge_claims(block, [(job, force_flips(standin, block, job, 64))])
     assert (results["production_conviction_count"], results["no_flip_noise_conviction_count"]) == (0, 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="aligned-input-frames-member: the bound covers one position"
+)
+def test_framing_by_the_worst_flip_of_every_element_at_every_position(standin):
+    block = standin.blocks[0]
+    job = JobInput(encode_tokens(np.random.default_rng(1).integers(1024, size=2000)), 1, Sampling())
+    assert not judge_jobs(block, [(job, force_flips(standin, block, job, 256))])[0].is_mismatch
 
 
 def test_framing_by_one_key_element_that_flips_at_many_positions(standin):

@@ -17,6 +17,7 @@ from shardex.audit.judge import BIAS_SIGNS, estimate_working_memory_bytes, judge
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.span import judge_span_states
+from shardex.manifest.schema import DEFAULT_KV_DTYPE
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.execution import layer
 from shardex.model.execution.block import Block
@@ -29,7 +30,9 @@ FIRST, MIDDLE, LAST = 0, 1, 3
 for_each_block = pytest.mark.parametrize("block_index", [FIRST, MIDDLE, LAST])
 
 
-@pytest.fixture(scope="module", params=[("float32", "float32"), ("int16", "float32"), ("int16", "int16")], ids="-".join)
+@pytest.fixture(
+    scope="module", params=[("float32", "float32"), ("int16", DEFAULT_KV_DTYPE), ("int16", "int16")], ids="-".join
+)
 def model(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("standin")
     write_standin(directory, "tiny", 0)
@@ -46,6 +49,7 @@ class Case:
 
     def __init__(self, model, block_index, job=None):
         self.manifest, self.tensors = model
+        self.has_default_cache = self.manifest.contract.get_kv_dtype() == DEFAULT_KV_DTYPE
         self.block = Block(self.manifest, block_index, self.tensors)
         self.job = job or create_probe_input(self.manifest, block_index, seed=1)
         (self.output,) = Block(self.manifest, block_index, self.tensors, drift=1e-6).replay([self.job])
@@ -78,7 +82,7 @@ def test_drifting_member_passes(model, block_index):
     case = Case(model, block_index)
     verdict = case.judge(case.output)
     assert (verdict.is_mismatch, verdict.has_unverified_token, verdict.reason) == (False, False, "")
-    assert 0 < verdict.score < (3e-5 if case.manifest.contract.is_kv_int16 else 1e-5)
+    assert 0 < verdict.score < (1e-5 if case.has_default_cache else 3e-5)
     assert case.is_passed_by_screen(case.output)
 
 
@@ -88,7 +92,7 @@ def test_altered_weights(model, block_index, name):
     case = Case(model, block_index)
     tensors = CHEATS[name](case.tensors, case.manifest.blocks[block_index].start_layer)
     (output,) = Block(case.manifest, block_index, tensors).replay([case.job])
-    if name == "int12_mlp" and case.manifest.contract.is_kv_int16:
+    if name == "int12_mlp" and not case.has_default_cache:
         case.assert_only_noticed(output)
     else:
         case.assert_detected(output)
@@ -112,7 +116,7 @@ def test_float16_cache_convicts_only_under_a_float32_contract(model, block_index
 @pytest.mark.parametrize("row", [0, 4, -1])
 def test_small_error_in_one_token(model, block_index, row):
     case = Case(model, block_index)
-    factor = 1.003 if case.manifest.contract.is_kv_int16 else 1.001
+    factor = 1.001 if case.has_default_cache else 1.003
     case.assert_detected(case.alter_state(row, lambda state: state * factor))
 
 
