@@ -438,19 +438,81 @@ async def test_warning_follows_a_suspension_and_survives_a_failed_lookup(cluster
         await expect(page.locator(".assistant")).to_contain_text(re.compile(expected))
 
 
-async def test_chat_errors_name_the_model(cluster, pages):
-    page, manifest_field = pages[0], f"manifest_id={'ab' * 32}"
-    no_route = {"error": {"message": f"no reachable member has block_index=1 of {manifest_field}"}}
-    revoked = {"error": {"message": f"signer_id={'cd' * 32} is revoked", "code": "revoked"}}
+async def test_chat_errors_name_the_model_once_and_a_next_step(cluster, pages):
+    page, footer = pages[0], pages[0].locator("#transcript small").last
+    message = f"account_id={'cd' * 32}: no hold or member has block_index=1 of manifest_id={'ab' * 32}"
     await enter_key(page, cluster.description.api_key)
     await page.select_option("#chat-model", "standin-1")
-    for response, expected in [
-        ((503, no_route), "no reachable member has block_index=1 of standin-1"),
-        ((200, f"data: {json.dumps(revoked)}\n\n"), "standin-1 was revoked."),
+    for status, code, expected in [
+        (503, "unavailable", "The co-op cannot run this model at present. Press Retry in a minute"),
+        (429, "overloaded", "The co-op is too busy for this request. Press Retry in a few seconds."),
+        (402, "insufficient_credit", "This key has too little credit. Set a lower token limit"),
+        (404, "hold_not_found", "The connection was lost, and the rest of the answer could not be recovered. Press"),
+        (400, "context_length_exceeded", "The chat is too long for this model. Shorten the message"),
+        (200, "revoked", "This model was revoked. Choose another model."),
     ]:
-        await script_responses(page, "**/v1/chat/completions", response)
+        body = json.dumps({"error": {"message": message, "code": code}})
+        await script_responses(page, "**/v1/chat/completions", (status, f"data: {body}\n\n" if status == 200 else body))
         await send_message(page, "Hello")
-        await expect(page.locator("#transcript .bad").last).to_have_text(expected)
+        await expect(footer).to_contain_text(f"standin-1: {expected}")
+        await expect(footer.locator(".bad")).to_have_attribute("title", message)
+        assert re.findall("standin-1|_id|_index|hold", await footer.inner_text()) == ["standin-1"]
+
+
+async def test_health_is_not_green_without_a_model(pages):
+    async def change_status(route):
+        health = {"state": "ok", "description": "The services are running, but no model is published.", "problems": []}
+        await route.fulfill(json=await (await route.fetch()).json() | {"models": [], "health": health})
+
+    await pages[0].route("**/v1/status", change_status)
+    await expect(pages[0].locator("#health .warning")).to_contain_text("until an operator runs shardex publish")
+    await pages[0].unroute_all(behavior="ignoreErrors")
+
+
+async def test_focus_returns_to_the_message_field_after_stop(cluster, pages):
+    page = pages[0]
+    await stop_before_the_headers(page, cluster, lambda _: asyncio.sleep(0))
+    await expect(page.locator("#chat-input")).to_be_focused()
+
+
+async def test_ordinary_key_asks_for_all_balances_once(cluster, pages):
+    page, account = pages[0], {"account_id": "alice", "pending_credit": 0, "spent_credit": 0, "refunded_credit": 0}
+    requests = await script_responses(page, "**/v1/balances", (403, {}))
+    for balance in (101, 102, 103):
+        await script_responses(page, "**/v1/balance", (200, account | {"balance": balance}))
+        await enter_key(page, cluster.description.api_key)
+        await expect(page.locator("#balances")).to_contain_text(str(balance))
+        if balance == 101:
+            requests.clear()
+    assert requests == []
+
+
+async def test_credit_is_not_clipped_at_320_px(cluster, pages):
+    page, credit = pages[1], {"balance": 1_000_000_000_000, "pending_credit": 12_345_678}
+    account = {"account_id": "aa" * 32, "spent_credit": 0, "refunded_credit": 0} | credit
+    members = [create_member("aa", "suspended", label="a-long-label"), create_member("bb", "active")]
+    await page.set_viewport_size({"width": 320, "height": 800})
+    await script_responses(page, "**/v1/members", (200, {"data": members}))
+    await script_responses(page, "**/v1/balance", (200, account))
+    await enter_key(page, cluster.description.api_key)
+    for selector in ("#members", "#balances"):
+        await expect(page.locator(selector)).to_contain_text("12,345,678")
+        assert await page.locator(selector).evaluate("each => each.scrollWidth - each.clientWidth") == 0
+
+
+async def test_refund_is_named_beside_the_new_balance(cluster, pages):
+    page, member = pages[0], create_member("aa", "active")
+    account = {"account_id": "alice", "balance": 780, "pending_credit": 0, "spent_credit": 220, "refunded_credit": 0}
+    jobs = [{"member_id": member["id"], "credit": 44, "state": "pending"}, {"credit": 176, "state": "pending"}]
+    await script_responses(page, "**/v1/chat/completions", (200, encode_stream(["a"], shardex={"jobs": jobs})))
+    for pattern, body in [("members", {"data": [member]}), ("requests/id", {"jobs": jobs}), ("balance", account)]:
+        await script_responses(page, f"**/v1/{pattern}", (200, body))
+    await enter_key(page, cluster.description.api_key)
+    await send_message(page, "Hello")
+    await expect(page.locator(".assistant")).to_have_text(re.compile(r"220 credit · balance 780$"))
+    jobs[0]["state"], member["state"], account["balance"] = "voided", "convicted", 824
+    await enter_key(page, cluster.description.api_key)
+    await expect(page.locator(".assistant")).to_contain_text("176 credit · balance 82444 credit is refunded to you")
 
 
 async def test_header_shows_only_the_gateway_id(pages):
@@ -559,3 +621,5 @@ async def test_later_conviction_marks_the_answer_and_lowers_its_cost(cluster, pa
         credit = record["fee"] + sum(job["credit"] for job in record["jobs"] if job["member_id"] not in convicted_ids)
         await expect(page.locator(".assistant .bad")).to_contain_text("has been convicted")
         await expect(page.locator("#transcript small")).to_contain_text(f"jobs, {credit:,} credit")
+        refund = sum(job["credit"] for job in record["jobs"] if job["member_id"] in convicted_ids)
+        await expect(page.locator(".assistant .good")).to_contain_text(f"{refund:,} credit is refunded")

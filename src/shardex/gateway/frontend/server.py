@@ -67,6 +67,8 @@ _STATIC_FILES = {
     "/charts.js": ("charts.js", "text/javascript"),
     "/chat.js": ("chat.js", "text/javascript"),
     "/events.js": ("events.js", "text/javascript"),
+    "/errors.js": ("errors.js", "text/javascript"),
+    "/gateways.js": ("gateways.js", "text/javascript"),
     "/records.js": ("records.js", "text/javascript"),
     "/transcript.js": ("transcript.js", "text/javascript"),
     "/accounts.js": ("accounts.js", "text/javascript"),

@@ -1,11 +1,13 @@
 // The API key, and the tables that need it: members and balances.
 
 import { addCredits, createElement, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, setApiKey, showContent, showError } from "./common.js";
+import { refreshGateways } from "./gateways.js";
 
 const STATE_CLASSES = { active: "good", joining: "muted", offline: "muted", suspended: "warning", convicted: "bad" };
 const PAGE_ROW_COUNT = 25;
 
 let ownAccountId = null;
+let ordinaryKey = null; // The last key that `v1/balances` refused.
 
 // The elements NAME, NAME-search, NAME-previous, NAME-next and NAME-page. The caller's own row is always first.
 class PagedTable {
@@ -55,11 +57,13 @@ const membersTable = new PagedTable("members", ["Member", "State", "Block?", "Jo
 const balancesTable = new PagedTable("balances", ["Account", "Balance", "Pending", "Spent?"],
   (account) => account.account_id, () => "", (account) => [account.balance, account.pending_credit, addCredits(account.spent_credit, -account.refunded_credit)]);
 
-async function fetchBalances(ownBalance) {
+async function fetchBalances(key, ownBalance) {
+  if (key === ordinaryKey) return [ownBalance];
   try {
     return (await fetchJson("v1/balances")).data;
   } catch (error) {
     if (error.status !== 403) throw error;
+    if (key === getApiKey()) ordinaryKey = key;
     return [ownBalance];
   }
 }
@@ -73,13 +77,13 @@ export async function refreshAccounts() {
   if (!key) return clearTables("Enter an API key to see this.");
   try {
     const ownBalance = await fetchJson("v1/balance");
-    const [{ data: members }, balances] = await Promise.all([fetchJson("v1/members"), fetchBalances(ownBalance)]);
+    const [{ data: members }, balances] = await Promise.all([fetchJson("v1/members"), fetchBalances(key, ownBalance), refreshGateways()]);
     if (key !== getApiKey()) return;
     ownAccountId = ownBalance.account_id;
     membersTable.setRows(members.sort((left, right) => right.job_count - left.job_count), "No member has joined.");
     balancesTable.setRows(balances.sort((left, right) => Number(right.balance) - Number(left.balance)), "No account has credit.");
     showError("key-error", "");
-    document.dispatchEvent(new CustomEvent("memberschange", { detail: members }));
+    document.dispatchEvent(new CustomEvent("accountsrefresh", { detail: { members, balance: ownBalance.balance } }));
   } catch (error) {
     if (key !== getApiKey()) return;
     if (error.status === 401) showError("key-error", `This key was refused: ${error.message}.`);

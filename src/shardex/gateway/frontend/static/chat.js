@@ -1,14 +1,16 @@
 // The chat box.
 
-import { addCredits, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
+import { addCredits, ConnectionError, createElement, fetchJson, formatNumber, getApiKey, getElement, showError, sleep } from "./common.js";
+import { createChatError } from "./errors.js";
 import { streamEvents } from "./events.js";
-import { showRecord } from "./records.js";
-import { appendToTranscript, scrollToEnd } from "./transcript.js";
+import { showBalance, showRecord } from "./records.js";
+import { appendToTranscript, scrollToEnd, updateTranscript } from "./transcript.js";
 
 const TEMPERATURE = 0.7;
 const COST_ATTEMPT_COUNT = 20;
 const COST_RETRY_DELAY_MS = 250;
 const INITIAL_BALANCE_TIMEOUT_MS = 1000;
+const UNKNOWN_SPENDING_TEXT = " · cost unknown, at most that of the prompt and its first tokens";
 
 let messages = [];
 let revokedNames = new Set();
@@ -17,16 +19,9 @@ let activeController = null;
 let lastTurn = null; // What Retry repeats: the question, the history before it, and the elements that an answer would supersede.
 
 function describeModelProblem(name) {
-  if (!name) return "No model is published.";
+  if (!name) return "No model is published. Ask an operator to publish one.";
   if (publishedNames.has(name)) return "";
   return `${name} ${revokedNames.has(name) ? "was revoked" : "is no longer published"}. Choose another model.`;
-}
-
-// The API identifies a model by its manifest or signer, but the user chose it by name.
-function describeChatError(error, model) {
-  if (error instanceof TypeError) return "The connection to the gateway was lost.";
-  if (error.status === 410 || error.code === "revoked") return `${model} was revoked.`;
-  return error.message.replace(/manifest_id=[0-9a-f]{64}/g, () => model);
 }
 
 async function fetchSpentCredit(timeoutMs) {
@@ -38,7 +33,8 @@ async function fetchSpentCredit(timeoutMs) {
 async function streamReply(body, reply, replyElement, signal) {
   reply.initialSpentCredit = await fetchSpentCredit(INITIAL_BALANCE_TIMEOUT_MS).catch(() => null);
   const setRequestId = (response) => (reply.requestId = response.headers.get("X-Request-Id"));
-  for await (const event of streamEvents("v1/chat/completions", body, signal, setRequestId)) {
+  const showNotice = (text) => showError("chat-notice", text);
+  for await (const event of streamEvents("v1/chat/completions", body, signal, setRequestId, showNotice)) {
     if (event.error) throw Object.assign(new Error(event.error.message), { code: event.error.code });
     const { content: text = "", reasoning_content: reasoning } = event.choices[0]?.delta ?? {};
     if (reasoning) appendToTranscript(replyElement.firstElementChild ?? replyElement.appendChild(createElement("small", {})), reasoning);
@@ -47,10 +43,10 @@ async function streamReply(body, reply, replyElement, signal) {
     reply.finishReason = event.choices[0]?.finish_reason ?? reply.finishReason;
     reply.record = event.shardex?.jobs ? event.shardex : undefined;
   }
-  if (!reply.finishReason) throw new Error("The connection ended before the answer did.");
 }
 
 // The gateway writes an interrupted request's final record a moment after the connection closes, and none if no job ran.
+// Returns null if text arrived that has no record, as after its gateway's crash.
 async function fetchRecord(reply) {
   // The last event says what was charged. Only the ledger knows what a conviction has refunded since.
   if (reply.record) return fetchJson(`v1/requests/${reply.requestId}`).catch(() => ({ ...reply.record, mayBeRefunded: true }));
@@ -60,43 +56,65 @@ async function fetchRecord(reply) {
       const record = await fetchJson(`v1/requests/${reply.requestId}`);
       if (!record.interim || isLastAttempt) return record;
     } catch (error) {
-      if (error.status !== 404 || (isLastAttempt && reply.text)) throw error;
-      if (isLastAttempt) return { jobs: [] };
+      if (error.status !== 404) throw error;
+      if (isLastAttempt) return reply.text ? null : { jobs: [] };
     }
-    await new Promise((resolve) => setTimeout(resolve, COST_RETRY_DELAY_MS));
+    await sleep(COST_RETRY_DELAY_MS);
   }
 }
 
 // Without the headers there is no request ID, so the account's spending shows the charge. It ends at the next message.
 async function describeSpending(reply) {
-  if (reply.initialSpentCredit === null) return " · cost unknown, at most that of the prompt and its first tokens";
+  if (reply.initialSpentCredit === null) return UNKNOWN_SPENDING_TEXT;
   let credit = 0n;
   for (let attemptIndex = 0; attemptIndex < COST_ATTEMPT_COUNT; attemptIndex++) {
     const previousCredit = credit;
     credit = (await fetchSpentCredit()) - reply.initialSpentCredit;
     if (activeController || (credit && credit === previousCredit)) break;
-    await new Promise((resolve) => setTimeout(resolve, COST_RETRY_DELAY_MS));
+    await sleep(COST_RETRY_DELAY_MS);
   }
   return ` · ${formatNumber(credit)} credit spent by this account since the message was sent`;
 }
 
-async function showCost(reply, element) {
-  try {
-    const record = reply.requestId ? await fetchRecord(reply) : null;
-    if (record) showRecord(reply.requestId, record, element);
-    else if (reply.isStopped) appendToTranscript(element, await describeSpending(reply));
-    appendToTranscript(element, ` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
-    document.dispatchEvent(new Event("balancechange"));
-  } catch (error) {
-    if (reply.requestId || reply.isStopped) appendToTranscript(element, ` · cost or balance unknown: ${error.message}`);
+// Repeats `query` after each refresh of the accounts, while `footer` shows `failureText` and is in the transcript.
+async function retryQuery(query, footer, failureText) {
+  const note = createElement("span", {}, failureText);
+  for (;;) {
+    try {
+      const result = await query();
+      updateTranscript(() => note.remove());
+      return result;
+    } catch (error) {
+      if (!footer.isConnected) throw error;
+      appendToTranscript(footer, note);
+      await new Promise((resolve) => document.addEventListener("accountsrefresh", resolve, { once: true }));
+    }
   }
 }
 
+async function showCost(reply, footer) {
+  const unknownCostText = " · cost not known yet: at most that of the prompt and the tokens sent. It appears here once the gateway answers.";
+  if (reply.requestId) {
+    const record = await retryQuery(() => fetchRecord(reply), footer, unknownCostText);
+    if (record) showRecord(reply.requestId, record, footer);
+    else appendToTranscript(footer, " · no charge is recorded so far");
+  } else if (reply.isStopped) {
+    appendToTranscript(footer, await describeSpending(reply).catch(() => UNKNOWN_SPENDING_TEXT));
+  } else if (reply.isDisconnected) {
+    appendToTranscript(footer, UNKNOWN_SPENDING_TEXT);
+  }
+  showBalance(footer, (await fetchJson("v1/balance")).balance);
+  document.dispatchEvent(new Event("balancechange"));
+}
+
+// A disabled button loses the focus, so the message field takes it.
 function setController(controller) {
+  const focusedElement = document.activeElement;
   activeController = controller;
   getElement("chat-send").disabled = Boolean(controller);
   getElement("chat-stop").disabled = !controller;
   getElement("chat-retry").disabled = Boolean(controller) || !lastTurn;
+  if (focusedElement.disabled && getElement("chat-form").contains(focusedElement)) getElement("chat-input").focus({ preventScroll: true });
 }
 
 function checkChatForm() {
@@ -121,7 +139,8 @@ async function runTurn(content, history, previousElements = []) {
     await streamReply(body, reply, elements[1], controller.signal);
     footer.append(reply.finishReason === "length" ? "cut off at the token limit" : "finished");
   } catch (error) {
-    footer.append(controller.signal.aborted ? "stopped" : createElement("span", { className: "bad" }, describeChatError(error, model)));
+    footer.append(controller.signal.aborted ? "stopped" : createChatError(error));
+    reply.isDisconnected = error instanceof ConnectionError;
   }
   reply.isStopped = controller.signal.aborted;
   if (lastTurn === turn && reply.text) {
@@ -130,7 +149,7 @@ async function runTurn(content, history, previousElements = []) {
   }
   appendToTranscript(elements[1], footer);
   setController(null);
-  await showCost(reply, footer);
+  await showCost(reply, footer).catch(() => appendToTranscript(footer, " · balance unknown"));
 }
 
 // The selection never changes by itself, since the history would then go to a model that the user did not choose.

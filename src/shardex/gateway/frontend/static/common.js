@@ -3,23 +3,29 @@
 const KEY_STORAGE_NAME = "shardex-api-key";
 const QUERY_TIMEOUT_MS = 15000;
 const SHORT_ID_LENGTH = 12;
+const LOAD_BALANCER_STATUSES = [502, 503, 504];
 
 export const getApiKey = () => sessionStorage.getItem(KEY_STORAGE_NAME) ?? "";
 export const setApiKey = (key) => sessionStorage.setItem(KEY_STORAGE_NAME, key);
 export const getElement = (id) => document.getElementById(id);
 export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 1 });
+export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
-// Every failure becomes an Error whose message is fit to show, with the HTTP `status` if there is one.
+// No gateway has answered, or its response is incomplete.
+export class ConnectionError extends Error {}
+
+// Every failure becomes an Error whose message is fit to show, with the HTTP `status` and the API's `code` if there are any.
 export async function callApi(path, options = {}) {
   let response;
   try {
     response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${getApiKey()}` } });
   } catch (error) {
-    throw new Error(error.name === "TimeoutError" ? "The gateway is not answering." : "The gateway cannot be reached.");
+    throw new ConnectionError(error.name === "TimeoutError" ? "The gateway is not answering." : "The gateway cannot be reached.");
   }
   if (!response.ok) {
-    const message = (await response.json().catch(() => null))?.error?.message ?? `The gateway answered with HTTP ${response.status}.`;
-    throw Object.assign(new Error(message), { status: response.status });
+    const { message, code } = (await response.json().catch(() => null))?.error ?? {};
+    if (!code && LOAD_BALANCER_STATUSES.includes(response.status)) throw new ConnectionError("The gateway cannot be reached.");
+    throw Object.assign(new Error(message ?? `The gateway answered with HTTP ${response.status}.`), { status: response.status, code });
   }
   return response;
 }

@@ -4,6 +4,7 @@ import { refreshAccounts } from "./accounts.js";
 import { drawChart } from "./charts.js";
 import { setChatModels } from "./chat.js";
 import { addCredits, callApi, createElement, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, showContent, showError } from "./common.js";
+import { createGatewayLinks } from "./gateways.js";
 
 const STATUS_INTERVAL_MS = 2000;
 const STATUS_TIMEOUT_MS = 5000;
@@ -99,12 +100,14 @@ async function refreshStatus() {
     status = await fetchJson("v1/status", STATUS_TIMEOUT_MS);
   } catch (error) {
     document.body.classList.add("stale");
-    showHealth("down", error.status || error.name === "Error" ? error.message : "The gateway is not answering.", ["The figures below are stale."]);
+    showHealth("down", error.status || error.name === "Error" ? error.message : "The gateway is not answering.", [createElement("span", {}, "The figures below are stale.", ...createGatewayLinks())]);
     return;
   }
   const { state, description, problems } = status.health;
   document.body.classList.remove("stale");
-  showHealth(state, description, problems.map((problem) => problem.description).filter((text) => !description.toLowerCase().includes(text.toLowerCase())));
+  const details = problems.map((problem) => problem.description).filter((text) => !description.toLowerCase().includes(text.toLowerCase()));
+  if (state === "ok" && status.models.length === 0) showHealth("degraded", description, ["No request can be served until an operator runs shardex publish."]);
+  else showHealth(state, description, details);
   getElement("connection").textContent = `Gateway ${status.gateway_id.slice(0, 12)}`;
   if (status.audits) showSummary(status);
   else showContent("summary", createText("muted", "Members, jobs and credit are unknown while the store is unavailable."));
