@@ -8,7 +8,7 @@ from unittest import mock
 from shardex.accounting import checkpoint, layout, settler
 from shardex.accounting.funding import read_funds
 from shardex.accounting.operations import grant_credit
-from shardex.accounting.overview import read_overview
+from shardex.accounting.overview import OverviewReader
 from shardex.errors import TooLargeError
 from tests.accounting.simulation import simulate
 from tests.ledger.builders import create_job
@@ -85,7 +85,7 @@ async def test_stall_of_settlement_is_measured_only_while_batches_wait(cooperati
 
     async def measure_stall_s():
         await asyncio.sleep(40)
-        return (await read_overview(cooperative.store)).settlement_stall_s
+        return (await OverviewReader(cooperative.store).read_ages()).settlement_stall_s
 
     await gateway.commit_request([create_job("member")])
     assert 37 < await measure_stall_s() < 41

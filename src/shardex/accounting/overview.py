@@ -60,10 +60,6 @@ class WriteTimes:
         return max(ages_s, default=0.0)
 
 
-async def read_overview(store: Store) -> layout.Overview:
-    return layout.decode_entry(await store.read(Selector(layout.OVERVIEW_KEY)), layout.OVERVIEW_KEY, layout.Overview)
-
-
 class OverviewReader:
     def __init__(self, store: Store) -> None:
         self._store = store
