@@ -7,6 +7,7 @@ import tracemalloc
 from collections import Counter
 from unittest import mock
 
+import aiohttp
 import pytest
 
 from shardex.errors import InvalidInputError
@@ -15,6 +16,7 @@ from shardex.gateway.frontend.formats import responses_request
 from shardex.gateway.frontend.formats.messages_request import parse_messages_request
 from shardex.gateway.frontend.formats.responses_request import parse_responses_request
 from shardex.gateway.frontend.parameters import MAX_BODY_SIZE_BYTES, CompletionParameters, parse_body
+from tests.api.harness import API_KEYS, MODEL_NAME
 
 MAX_BYTES_PER_BODY_BYTE = 40  # An empty object or list takes over 20 times its JSON.
 CALL = {"type": "function_call", "call_id": "a", "name": "f", "arguments": "{}"}
@@ -134,3 +136,15 @@ async def test_account_is_charged_for_the_decoded_size_of_its_body(value):
     finally:
         tracemalloc.stop()
     assert parameters.metadata and decoded_bytes <= 1.2 * size_bytes
+
+
+@pytest.mark.parametrize(("choice_count", "status"), [(1, 200), (16, 429), (128, 400)])
+async def test_echoed_prompts_are_counted_before_they_are_repeated(monkeypatch, gateway, choice_count, status):
+    """A token that strips whitespace makes a long text a short prompt."""
+    monkeypatch.setattr("shardex.gateway.frontend.completions.encode_prompts", mock.AsyncMock(return_value=[[5]]))
+    monkeypatch.setattr(access, "MAX_OPEN_BODY_BYTES_PER_ACCOUNT", 8 << 20)
+    body = {"model": MODEL_NAME, "prompt": " " * 500_000, "echo": True, "n": choice_count, "max_tokens": 1}
+    headers = {"X-Api-Key": API_KEYS["alice"]}
+    async with aiohttp.request("POST", gateway.url + "/v1/completions", json=body, headers=headers) as response:
+        await response.read()
+    assert (response.status, len(gateway.engine.requests)) == (status, int(status == 200))

@@ -22,7 +22,7 @@ from shardex.errors import (
     InvalidInputError,
     UnavailableError,
 )
-from shardex.gateway.frontend.access import read_body
+from shardex.gateway.frontend.access import OPEN_REQUEST_KEY, OpenRequest, read_body
 from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.connections import MIN_KEEPALIVE_IDLE_S, probe_client, wait_for_silent_client
@@ -53,7 +53,7 @@ from shardex.gateway.frontend.parameters import (
     Parameters,
     parse_body,
 )
-from shardex.gateway.frontend.prompts import check_token_ids, encode_prompts, resolve_max_tokens
+from shardex.gateway.frontend.prompts import check_token_ids, create_echo_texts, encode_prompts, resolve_max_tokens
 from shardex.gateway.frontend.responses import REQUEST_ID_KEY, create_json_response
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.selectors import needs_selector, prepare_selector
@@ -210,7 +210,7 @@ class CompletionRoutes:
         await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)
         prepare_input = functools.partial(
-            self._prepare_input, parameters, caller.account_id, manifest, received_at_s, held
+            self._prepare_input, parameters, request[OPEN_REQUEST_KEY], manifest, received_at_s, held
         )
         prepared: _Input | None = None
 
@@ -260,11 +260,12 @@ class CompletionRoutes:
     async def _prepare_input(
         self,
         parameters: ChatParameters | CompletionParameters,
-        account_id: str,
+        open_request: OpenRequest,
         manifest: VerifiedManifest,
         received_at_s: float,
         held: HeldRequest | None,
     ) -> _Input:
+        account_id = open_request.account_id
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
         prompts = await self._encode_prompts(parameters, account_id, manifest, tokenizer)
         options, constraint = None, None
@@ -274,9 +275,7 @@ class CompletionRoutes:
             )
         echo_texts = [""] * len(prompts)
         if parameters.echo and isinstance(parameters, CompletionParameters):
-            echo_texts = [
-                each if isinstance(each, str) else tokenizer.decode_tokens(each) for each in parameters.get_prompts()
-            ]
+            echo_texts = create_echo_texts(parameters, tokenizer, open_request)
         if held:
             held.bind_manifest(manifest.manifest_id)
             held.cursor.set_choice_count(len(prompts) * (parameters.n or 1))
@@ -381,7 +380,10 @@ class CompletionRoutes:
         token_stream = None if parameters.is_buffered else stream
 
         def create_output() -> OutputBuffer:
-            return OutputBuffer(parameters, choice, prepared.tokenizer, response.encoder, index, echo_text)
+            received_count = response.cursor.positions.get(index, 0) if response.cursor and token_stream else 0
+            return OutputBuffer(
+                parameters, choice, prepared.tokenizer, response.encoder, index, echo_text, received_count
+            )
 
         def handle_first_token() -> None:
             self._metrics.record_first_token(get_monotonic_s() - prepared.received_at_s)

@@ -23,8 +23,10 @@ class LogprobEncoder:
         is_chat: bool,
         prompt_token_count: int,
         echo_text: str,
+        first_needed_position: int = 0,
     ) -> None:
         """`tokens` is by position. The first token of a prompt has no entry."""
+        self._first_needed_position = first_needed_position  # The tokens before it only advance the offset.
         self._tokenizer = tokenizer
         self._tokens = tokens
         self._is_chat = is_chat
@@ -35,6 +37,10 @@ class LogprobEncoder:
 
     def encode_tokens(self, first_position: int, token_ids: Sequence[int]) -> dict[str, Any]:
         positions = range(first_position, first_position + len(token_ids))
+        if positions and positions[-1] < self._first_needed_position:
+            for position, token_id in zip(positions, token_ids, strict=True):
+                self._advance_offset(position, token_id)
+            return {}
         if self._is_chat:
             return {"content": [self._encode_chat_token(self._tokens[position]) for position in positions]}
         texts, offsets = list(map(self._get_text, token_ids)), list(map(self._advance_offset, positions, token_ids))

@@ -50,7 +50,9 @@ class OutputBuffer:
         encoder: ResponseEncoder,
         choice_index: int,
         echo_text: str = "",
+        received_count: int = 0,
     ) -> None:
+        """A resuming client has the events of the first `received_count` tokens."""
         self.token_ids: list[int] = []
         self.error: Exception | None = None  # Of the tokenizer; `end_output` raises it.
         self.may_withhold_tokens = self.streams_calls = False
@@ -92,6 +94,7 @@ class OutputBuffer:
                 isinstance(parameters, ChatParameters),
                 len(choice.prompt_token_ids),
                 echo_text,
+                len(choice.prompt_token_ids) + received_count if received_count else 0,
             )
 
     def add_token(self, token_id: int) -> bool:

@@ -1,16 +1,20 @@
 """Tokenizes prompts and checks them against a model's limits."""
 
 from shardex.errors import InvalidInputError
+from shardex.gateway.frontend.access import OpenRequest
 from shardex.gateway.frontend.parameters import (
     ChatParameters,
     CompletionParameters,
 )
+from shardex.gateway.frontend.responses import encode_json
 from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
 from shardex.manifest.schema import Architecture
 from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.text.tokenizer import ContextLengthError
 from shardex.model.text.tool_arguments import check_schemas
 
+MAX_ECHO_SIZE_BYTES = 24 << 20  # Of all choices.
+_RESPONSE_COPY_COUNT = 3  # Its parts, their concatenation and the transport's buffer exist together.
 # transformers takes these as options, and not as variables of the template.
 _UNSUPPORTED_TEMPLATE_OPTIONS = (
     "chat_template",
@@ -46,6 +50,20 @@ async def encode_prompts(
     texts = [prompt for prompt in prompts if isinstance(prompt, str)]
     encoded = iter(await tokenizer.encode_texts(account_id, texts, True, context_length) if texts else ())
     return [next(encoded) if isinstance(prompt, str) else prompt for prompt in prompts]
+
+
+def create_echo_texts(
+    parameters: CompletionParameters, tokenizer: IsolatedTokenizer, open_request: OpenRequest
+) -> list[str]:
+    """Return each prompt's text. Every choice repeats it, so the account is charged before the response is built."""
+    texts, total_bytes = [], 0
+    for prompt in parameters.get_prompts():
+        texts.append(prompt if isinstance(prompt, str) else tokenizer.decode_tokens(prompt))
+        total_bytes += len(encode_json(texts[-1])) * (parameters.n or 1)
+        if total_bytes > MAX_ECHO_SIZE_BYTES:
+            raise InvalidInputError(f"the echoed prompts of all choices together exceed {MAX_ECHO_SIZE_BYTES} bytes")
+    open_request.reserve_bytes(_RESPONSE_COPY_COUNT * total_bytes)
+    return texts
 
 
 def check_token_ids(token_ids: list[int], architecture: Architecture) -> None:
