@@ -17,6 +17,7 @@ class FakeOutput:
     def add_token(self, token_id):
         self.token_ids.append(token_id)
         self.is_withholding = self.is_in_call = token_id >= 100
+        self.has_call_end = False
         return True
 
     def skip_events(self):
