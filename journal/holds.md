@@ -84,4 +84,4 @@ The OpenAI SDK also streamed one request at a time from 4 `tiny` members, in tur
 
 ## What remains
 
-[The loss of a site](site-loss.md) shortened the detection, and separated the halves of continuations too. It lists what still ends a stream. [Two front ends](bugs/two-front-ends-close.md) can still close one.
+[The loss of a site](site-loss.md) shortened the detection, and separated the halves of continuations too. It lists what still ends a stream. [One owner per choice](ownership.md) has since replaced several of the rules above.

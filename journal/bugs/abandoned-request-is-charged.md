@@ -16,3 +16,5 @@ and costs such a request one round trip. A request that starts before its client
 
 **Tests.** `test_abandoned_connection_is_reset_so_that_its_unsent_request_is_dropped` in `tests/api/test_proxy.py`, and
 `test_request_that_waited_through_a_partition_costs_nothing_if_its_client_has_left` in `tests/api/test_disconnected_clients.py`.
+
+A request could also [wait after its opening](abandoned-request-waits-at-scheduler.md).

@@ -44,3 +44,5 @@ At `43a90083`, 5,014 of the 14,341 tokens that its open streams had delivered we
 | Both halves | 30 | 27 | 6,091 | 4,925 |
 
 Each model had one scheduler, so no front end could prefer another, and stock clients are not redirected.
+
+The shorter interval [has since returned](single-gateway-unpaid-25-s.md) for those streams, with the expected failure.

@@ -10,3 +10,5 @@ The request was greedy; with unseeded sampling, the answer would have joined two
 also refuses to attach, with `hold_not_found`, to another request than the event IDs name. Those name only one request of a batch, so a batch has only the first rule.
 
 **Tests.** `test_only_a_continuation_by_its_owner_replaces_a_hold` and `test_stream_is_not_resumed_from_another_generation_with_its_key`. Both failed before the fix.
+
+**Superseded.** That left [batches](resumed-choice-joins-two-generations.md). No opening replaces a hold now, and the first test became `test_only_a_continuation_by_its_owner_replaces_a_hold`.

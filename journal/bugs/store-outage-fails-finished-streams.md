@@ -13,7 +13,7 @@ It would also hold a stream for two minutes at a scheduler that alone is cut off
 
 **Cost.** A response can now complete without a durable record, after 140 s of an outage. It then names no jobs, and if both of its gateways are lost before the store returns, its last 25 s are unpaid.
 
-**Remainder.** A stream whose client has left more than the socket's buffer unread when the lease expires still fails.
+**Remainder.** A stream whose client has left more than the socket's buffer unread when the lease expires still failed, until [a later fix](unread-stream-fails-in-outage.md).
 
 **Slow disks** had another cause. At 500 ms per fsync, one round trip to etcd took up to 3.5 s, and a confirmed call needs two or three, which shared one timeout of 5 s. In 35 s, 54 requests were refused and
 24 failed, of 78. With a timeout per round trip, none of 121 failed in 90 s, and 3 were late.

@@ -24,3 +24,5 @@ The test for a fresh TCP acknowledgement, which was added after that run, preven
 A client that forges its ID can still have two continuations, and then pays for both, whose tokens it was sent.
 
 **Test.** `test_stream_does_not_run_at_two_schedulers_whose_tokens_would_both_be_paid` in `tests/api/test_interrupted_holds.py`. Before the fix, each front end wrote the second token from a scheduler of its own.
+
+**Superseded.** A client that had not read the announcement [still paid twice](resumed-stream-is-paid-twice.md). The [ownership rule](../ownership.md) replaced it.

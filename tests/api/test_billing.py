@@ -216,8 +216,29 @@ async def test_slow_client_gets_and_pays_for_every_token_and_holds_no_capacity(e
 
 
 @pytest.mark.parametrize("is_complete", [False, True])
-@pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])
-async def test_queued_tokens_of_an_untrusted_model_are_neither_sent_nor_charged(exchange, error, is_complete):
+async def test_queued_tokens_wait_for_the_lease(exchange, is_complete):
+    attempt, error = await exchange.start_stream(), LeaseExpiredError("no lease")
+    attempt.emit_tokens(TOKEN_COUNT - 2 + is_complete)
+    (stream,) = exchange.link.streams.values()
+    await wait_until(lambda: stream.sink.accepted_count == TOKEN_COUNT - 1 + is_complete)
+    with (
+        mock.patch.object(exchange.trust, "require", side_effect=error),
+        mock.patch.object(exchange.frontend.node.trust, "require", side_effect=error),
+    ):
+        sent_count = stream.sink.sent_count
+        exchange.trust._notify_listeners()
+        response = asyncio.create_task(exchange.read_response())
+        await wait_until(lambda: stream.sink.has_paused_since(0) or response.done())
+        await asyncio.sleep(0.3)
+        assert stream.sink.sent_count == sent_count < TOKEN_COUNT / 2
+    if not is_complete:
+        (await exchange.wait_for_attempt(1)).emit_tokens(1)
+    assert count_tokens(await response) == await exchange.wait_for_paid_count() == TOKEN_COUNT
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+async def test_queued_tokens_of_an_untrusted_model_are_neither_sent_nor_charged(exchange, is_complete):
+    error = RevokedError("untrusted")
     attempt = await exchange.start_stream()
     attempt.emit_tokens(TOKEN_COUNT - 2 + is_complete)
     if is_complete:

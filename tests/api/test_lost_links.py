@@ -194,6 +194,19 @@ async def test_every_written_token_is_paid_if_its_acknowledgement_is_lost(
     assert await read_net_credits(exchange, registry) == (6 * len(attempt.ticket.member_ids),) * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="woken-front-end-unpaid: only the first token is paid")
+async def test_tokens_are_paid_if_their_front_end_crashes_before_its_close(monkeypatch, exchange):
+    """The scripted engine never writes a close."""
+    attempt = await start_acknowledged_stream(exchange)
+    (stream,) = exchange.link.streams.values()
+    with drop_messages(exchange.link._channel):
+        attempt.emit_tokens(5)
+        await wait_until(lambda: stream.sink.sent_count == 6)
+        with disconnect_gateways(exchange):
+            monkeypatch.setattr("shardex.gateway.scheduler.serving.server.MAX_SILENT_SWEEP_COUNT", 1)
+            assert await exchange.wait_for_paid_count() == 6
+
+
 async def test_confirmed_record_of_a_cancelled_stream_needs_no_close(exchange):
     await start_acknowledged_stream(exchange)
     exchange.connection.close()
@@ -269,7 +282,8 @@ async def test_tokens_that_are_written_after_their_scheduler_stops_are_paid(
 @pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])
 @pytest.mark.parametrize("is_queued", [False, True])
 async def test_front_end_writes_no_token_of_a_model_that_only_it_distrusts(monkeypatch, exchange, error, is_queued):
-    monkeypatch.setattr("shardex.gateway.frontend.continuation.OUTAGE_TIMEOUT_S", 2)
+    for module in "continuation", "streaming":
+        monkeypatch.setattr(f"shardex.gateway.frontend.{module}.OUTAGE_TIMEOUT_S", 2)
     attempt = None if is_queued else await exchange.start_stream()
     sent_count = (await fill_stream(exchange)).sent_count if is_queued else 1
     with mock.patch.object(exchange.frontend.node.trust, "require", side_effect=error):

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 import asyncio
+import json
 from unittest import mock
 
 import pytest
@@ -13,6 +14,7 @@ from shardex.gateway.frontend import completions
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.streams import messages
 from shardex.ledger.ownership import close_part, create_ownership
+from shardex.ledger.records import RequestRecord
 from shardex.proxy.events import EventJoiner
 from tests.api.harness import BLOCK, MEMBER_ID, wait_for_link
 from tests.api.test_billing import BODY, exchange, read_net_credits, uses_tls  # noqa: F401
@@ -33,6 +35,7 @@ from tests.api.test_lost_links import (  # noqa: F401
     get_scheduler_end,
     is_remote,
 )
+from tests.ledger.builders import create_job
 from tests.support import wait_until
 
 ANSWER_BODY = BODY | {"max_tokens": 5}
@@ -93,9 +96,13 @@ async def test_closed_stream_is_continued_after_its_paid_tokens(exchange, regist
         lambda each: close_part(each, request_id, key.owner_id, 2, False),
     )
     joiner.interrupt_response()
-    async with post_request(session, exchange.server, PATH, body, joiner):
-        assert (await exchange.wait_for_attempt(1)).request.continuation.paid_count == 2
-    exchange.server.api._scheduler._holds.release_all_holds()
+    record = RequestRecord(request_id, "alice", 0.0, [create_job(MEMBER_ID, 2)])
+    exchange.link.send(messages.KeepClosingRecord(key, record))
+    resuming = asyncio.create_task(read_events(session, exchange.frontend, PATH, body, joiner))
+    (attempt := await exchange.wait_for_attempt(1)).emit_tokens(4)
+    assert attempt.request.continuation.paid_count == 2
+    jobs = json.loads(remove_comments(await resuming)[-2][6:])["shardex"]["jobs"]
+    assert [job["credit"] for job in jobs] == [2, *[4] * len(attempt.ticket.member_ids)]
 
 
 async def test_answer_whose_charge_is_reversed_is_not_replayed(monkeypatch, exchange, registry, session, closer):
@@ -175,7 +182,12 @@ async def test_attachment_that_arrived_before_the_live_one_probes_its_client(mon
     scheduler.engine.scripts, body = [[501, BLOCK, 502]], COMPLETION | {"return_token_ids": True}
     async with start_stream(session, first, body) as (_, joiner):
         pass
-    monkeypatch.setattr(completions, "probe_client", mock.AsyncMock(side_effect=asyncio.CancelledError))  # A reset.
+
+    async def reset_stale_connection(request):
+        if request.url.port == second.node.config.api_port:
+            raise asyncio.CancelledError
+
+    monkeypatch.setattr(completions, "probe_client", reset_stale_connection)
     channel, lookups = (await wait_for_link(second, scheduler))._channel, []
     send = channel.send
     with mock.patch.object(
@@ -183,11 +195,8 @@ async def test_attachment_that_arrived_before_the_live_one_probes_its_client(mon
     ):
         stale_request = asyncio.ensure_future(post_request(session, second, PATH, body, joiner))
         await wait_until(lambda: lookups)
-        monkeypatch.setattr(completions, "MIN_KEEPALIVE_IDLE_S", 60)
         live_request = asyncio.create_task(read_events(session, first, PATH, body, joiner))
         await wait_until(lambda: scheduler.api._scheduler._holds.attached_count)
-    monkeypatch.setattr(completions, "MIN_KEEPALIVE_IDLE_S", 0)
-    await asyncio.sleep(0.1)
     send(lookups[0])
     await asyncio.gather(stale_request, return_exceptions=True)
     scheduler.engine.unblocked.set()
@@ -242,3 +251,14 @@ async def test_prefix_is_indexed_only_once_it_is_paid(monkeypatch, exchange, ses
     await read_answer(exchange, session, EventJoiner(is_held=False))
     await wait_until(lambda: not exchange.server.api._scheduler.open_count)
     assert [len(call.args[2]) for call in add_prefix.call_args_list] == [5] * is_sent
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resuming-stream-fails: it gets 404")
+async def test_stream_is_resumed_although_its_scheduler_has_lost_the_hold(gateways, session):
+    scheduler, first, second = gateways
+    scheduler.engine.scripts = [[501, BLOCK], [502]]
+    async with start_stream(session, first) as (response, joiner):
+        response.close()
+    await wait_until(scheduler.api._scheduler._holds.count_held_streams)
+    scheduler.api._scheduler._holds.release_all_holds()  # As a restart does.
+    await read_events(session, second, PATH, COMPLETION, joiner)

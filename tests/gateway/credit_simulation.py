@@ -30,6 +30,7 @@ from shardex.accounting.operations import grant_credit
 from shardex.chain.ticket import Ticket
 from shardex.errors import NoRouteError, NotFoundError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend import completions, connections, scheduler_links, streaming
+from shardex.gateway.frontend.access import OPEN_REQUEST_KEY
 from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import classify_error
 from shardex.gateway.frontend.holds import HoldFinder
@@ -356,6 +357,7 @@ class Connection:
             loop=Stub(),
         )
         request[REQUEST_ID_KEY], request.simulated_body = "", body
+        request[OPEN_REQUEST_KEY] = Stub(account_id=self.client.account_id)
         try:
             response = await self.process.routes.create_completion(request, Stub(account_id=self.client.account_id))
             if not (response.prepared or self.is_closed):

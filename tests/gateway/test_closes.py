@@ -1,6 +1,7 @@
 """A front end's gateway closes the streams of a lost scheduler. `test_close_schedules` covers races in the ledger."""
 
 import asyncio
+import contextlib
 
 import pytest
 from msgspec.structs import replace
@@ -362,3 +363,33 @@ async def test_close_expires_while_the_store_is_unreachable(harness, gateway):
     frontend.store.is_partitioned = False
     await asyncio.sleep(30)
     assert await list_credits(harness, request) == [10] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="close-expires: only the interim record's 10 are paid")
+@simulate
+async def test_close_outlasts_an_outage_of_the_store(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    gateway.kill()
+    frontend.store.is_partitioned = True
+    closing = asyncio.create_task(request.close_stream(frontend, 30, 25))
+    await asyncio.sleep(CLOSE_TIMEOUT_S + 10)
+    frontend.store.is_partitioned = False
+    await closing
+    assert await list_credits(harness, request) == [25] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="front-end-lost-after-seal: the seal has no record")
+@simulate
+async def test_woken_scheduler_records_a_stream_whose_front_end_was_lost_after_its_seal(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    gateway.store.is_partitioned, is_sealed = True, asyncio.Event()
+    frontend.writer.commit_close = lambda *_: is_sealed.set() or asyncio.Event().wait()
+    closing = asyncio.create_task(request.close_stream(frontend, 30, 25))
+    await is_sealed.wait()
+    frontend.kill()
+    closing.cancel()
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(30)
+    with contextlib.suppress(SealedRequestError):
+        await request.commit_record(25, "")
+    assert await list_credits(harness, request) == [25] * 4

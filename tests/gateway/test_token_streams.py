@@ -91,6 +91,8 @@ class Output:
 class SlowStream:
     """Like `EventStream`, with a client that takes `delay_s` for each write."""
 
+    outage_at_s = -math.inf
+
     def __init__(self, history, is_paused, delay_s):
         self.is_flushed, self.queue = asyncio.Event(), collections.deque()
         self.is_flushed.set()

@@ -28,6 +28,7 @@ from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.errors import StreamFencedError
 from shardex.gateway.frontend.scheduler_links import SchedulerLink
 from shardex.gateway.frontend.sink import ChoiceSink
+from shardex.gateway.frontend.streaming import OUTAGE_TIMEOUT_S
 from shardex.gateway.frontend.token_stream import StreamInterruptedError
 from shardex.gateway.request import Continuation
 from shardex.gateway.streams.checkpoint import merge_part_records
@@ -37,7 +38,6 @@ from shardex.tasks import start_task
 
 CONTINUATION_TIMEOUT_S = 30.0  # Since the last token. A takeover takes seconds, and then all its streams recompute.
 OVERDUE_AFTER_S = 10.0  # Until then it waits for capacity, because it would make other streams late.
-OUTAGE_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.5
 # The delay doubles while the model is full, because the retries of a lost chain's streams can saturate its gateways.
 MAX_RETRY_DELAY_S = 2.0

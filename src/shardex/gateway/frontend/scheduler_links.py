@@ -18,6 +18,7 @@ import asyncio
 import collections
 import contextlib
 import dataclasses
+import functools
 import itertools
 import math
 import secrets
@@ -94,7 +95,7 @@ class SchedulerLink:
         self.opened_count = 0
         self.is_doubtful = False  # It has sent nothing since a scheduler of its site missed a heartbeat.
         # With the sequence number of the last heartbeat before each.
-        self.unconfirmed_closes = collections.deque[tuple[int, messages.CloseStream]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
+        self.unconfirmed_closes = collections.deque[tuple[int, Message]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
         self.is_slow = False  # Its gateway lags, and most others do not. `LagMonitor` sets this.
         self.replied_at_s = -math.inf  # To the latest heartbeat.
         self._trust = trust
@@ -216,11 +217,15 @@ class SchedulerLink:
             is_connected = awaited.channel is not None and awaited.channel is self._channel
             checkpoint = dataclasses.replace(awaited.checkpoint, is_connected=is_connected)
             awaited.closing = start_task(self._scheduler.close_stream(checkpoint))
-            awaited.closing.add_done_callback(
-                lambda task: self._resolve_record(
-                    stream_id, None if task.cancelled() or task.exception() else task.result()
-                )
-            )
+            awaited.closing.add_done_callback(functools.partial(self._handle_close, stream_id, checkpoint.hold))
+
+    def _handle_close(
+        self, stream_id: int, hold: messages.HoldKey | None, task: asyncio.Task[RequestRecord | None]
+    ) -> None:
+        record = None if task.cancelled() or task.exception() else task.result()
+        self._resolve_record(stream_id, record)
+        if hold and record and not record.is_reversal:
+            self._send_until_confirmed(messages.KeepClosingRecord(hold, record))
 
     def _resolve_record(self, stream_id: int, record: RequestRecord | None) -> None:
         if awaited := self._awaited_records.pop(stream_id, None):
@@ -244,6 +249,9 @@ class SchedulerLink:
 
     def send_close(self, message: messages.CloseStream) -> None:
         self._unacknowledged.pop(message.stream_id, None)
+        self._send_until_confirmed(message)
+
+    def _send_until_confirmed(self, message: Message) -> None:
         self.send(message)
         if not self.is_local:
             self.unconfirmed_closes.append((self._sequence, message))

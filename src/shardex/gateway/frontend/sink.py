@@ -104,6 +104,10 @@ class ChoiceSink:
         if self._stream and self.cursor:
             await self._stream.confirm_client()
 
+    def has_paused_since(self, time_s: float) -> bool:
+        """Return whether an outage has kept a token in the queue."""
+        return self._stream is not None and self._stream.outage_at_s > time_s
+
     def stop_pausing(self) -> None:
         """The scheduler is lost, so this gateway itself pays for the queued tokens."""
         if self._stream:

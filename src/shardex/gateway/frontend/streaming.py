@@ -13,7 +13,7 @@ from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import OutageError, ShardexError, UnavailableError
 from shardex.gateway.frontend.connections import (
     get_descriptor,
     is_client_silent,
@@ -28,6 +28,8 @@ from shardex.gateway.frontend.responses import EventStreamResponse
 POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
 PAUSE_POLL_INTERVAL_S = 0.02
+OUTAGE_TIMEOUT_S = 120.0
+OUTAGE_POLL_INTERVAL_S = 0.25
 HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 _Callback = Callable[[], None]
@@ -36,7 +38,8 @@ _Callback = Callable[[], None]
 class EventStream:
     """One streamed response. A token counts as sent, and so is charged, when its event is written to the socket.
 
-    `require_sendable` may raise ShardexError just before a queued token is written, which aborts the stream.
+    `require_sendable` may raise ShardexError just before a queued token is written, which aborts the stream. An
+    OutageError pauses it instead, for up to OUTAGE_TIMEOUT_S.
     No token is written while `is_paused` returns True.
     """
 
@@ -48,6 +51,8 @@ class EventStream:
     ) -> None:
         self.is_flushed = asyncio.Event()  # Set while no event is queued.
         self.is_flushed.set()
+        self.outage_at_s = -math.inf  # The latest time at which an outage has paused a queued token.
+        self._outage_deadline_s = math.inf
         self._request = request
         self._require_sendable = require_sendable
         self._is_paused = is_paused
@@ -180,14 +185,24 @@ class EventStream:
                 if guard:
                     guard()
             except ShardexError as error:
-                self.abort(error)
+                self._queue.appendleft((event, on_sent, guard))
+                await self._pause_or_abort(error)
                 return
+            self._outage_deadline_s = math.inf
             self._unpolled_size_bytes += len(event)
             if on_sent:
                 on_sent()
             await cast(StreamWriter, self._request.writer).write(event, drain=False)
         else:
             await self._wait_for_socket()
+
+    async def _pause_or_abort(self, error: ShardexError) -> None:
+        self._outage_deadline_s = min(self._outage_deadline_s, get_monotonic_s() + OUTAGE_TIMEOUT_S)
+        if isinstance(error, OutageError) and get_monotonic_s() < self._outage_deadline_s:
+            self.outage_at_s = get_monotonic_s()
+            await asyncio.sleep(OUTAGE_POLL_INTERVAL_S)
+        else:
+            self.abort(error)
 
     def _poll_socket(self) -> bool:
         """Return whether the socket accepts another POLL_INTERVAL_BYTES."""

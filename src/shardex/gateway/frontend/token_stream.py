@@ -217,12 +217,14 @@ class TokenStream:
                 self._ending = self._start_task(self._end_output(message.is_complete))
             case messages.AbortStream() if machine.apply_event(Event.ABORT):
                 self._is_aborted = True
-                sink.abort(message.failure.create_error())
+                cause = message.failure.create_error()
+                if not isinstance(cause, OutageError):  # Otherwise the queued tokens wait for this gateway's lease.
+                    sink.abort(cause)
             case messages.StreamAttached() if self.choice.is_attaching and machine.accepts_event(Event.START):
                 try:
                     self._replay_stream(message)
-                except Exception as cause:  # The caller also handles the messages of other streams.
-                    self.fail(cause)
+                except Exception as failure:  # The caller also handles the messages of other streams.
+                    self.fail(failure)
             case messages.LoggedTokens():
                 self._replay_tokens(message.token_ids, message.edge_digests)
             case messages.FenceStream():
@@ -313,7 +315,10 @@ class TokenStream:
             error = StreamInterruptedError(error)
         elif result.failure_kind is FailureKind.INTERNAL:
             error = RuntimeError(f"request_id={result.request_id} failed at its scheduler")
-        if isinstance(error, StreamInterruptedError) and self._has_replayed_tokens:
+        is_outage = isinstance(error, StreamInterruptedError) and isinstance(error.cause, OutageError)
+        has_queued_tokens = is_outage and self._attempts and self._machine.accepts_event(Event.CLOSE)
+        if isinstance(error, StreamInterruptedError) and (self._has_replayed_tokens or has_queued_tokens):
+            self.sink.stop_pausing()
             self._end_interrupted_output()
         else:
             self._close(False, error)
@@ -352,12 +357,14 @@ class TokenStream:
             self._is_validated = True
 
     async def _flush_output(self) -> None:
-        if self._is_interrupted and self._ending:
-            try:
-                async with asyncio.timeout(FLUSH_TIMEOUT_S):  # Python 3.11's `wait_for` can lose a cancellation.
-                    await self._ending
-            except TimeoutError:
-                raise UnavailableError(f"the client read too little in {FLUSH_TIMEOUT_S:g} s to continue") from None
+        """The time without a lease does not count toward FLUSH_TIMEOUT_S."""
+        while self._is_interrupted and self._ending:
+            started_at_s = get_monotonic_s()
+            if (await asyncio.wait([self._ending], timeout=FLUSH_TIMEOUT_S))[0]:
+                self._ending.result()
+                return
+            if not self.sink.has_paused_since(started_at_s):
+                raise UnavailableError(f"the client read too little in {FLUSH_TIMEOUT_S:g} s to continue")
 
     def _list_member_ids(self) -> list[str]:
         earlier_ids = self.choice.continuation.member_ids if self.choice.continuation else ()

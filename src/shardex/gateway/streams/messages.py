@@ -109,6 +109,13 @@ class KeepEarlierRecord(Message):
     record: RequestRecord
 
 
+class KeepClosingRecord(Message):
+    """The sender has written the final record of a held stream, which the hold's next front end reports."""
+
+    hold: HoldKey
+    record: RequestRecord
+
+
 class StopStream(StreamMessage):
     """The text has reached a stop string. It is void if the scheduler has discarded tokens since."""
 
@@ -290,7 +297,15 @@ class HeartbeatReply(Message):
 
 FrontendMessage = (
     OpenStream | StopStream | StreamProgress | TokenMask | OutputReady | CloseStream | AcknowledgeTokens
-) | (FindHolds | AttachStream | ReleaseHolds | KeepEarlierRecord | EarlierPartsRecorded | FrontendHeartbeat)
+) | (
+    FindHolds
+    | AttachStream
+    | ReleaseHolds
+    | KeepEarlierRecord
+    | KeepClosingRecord
+    | EarlierPartsRecorded
+    | FrontendHeartbeat
+)
 SchedulerMessage = (
     StreamStarted | Tokens | SelectedTokens | WithholdCalls | DiscardTokens | QueryProgress | QueryMask | EndOutput
 ) | (

@@ -86,6 +86,7 @@ class Hold:
         self._on_change, self._on_done = on_change, on_done
         self._earlier_record: RequestRecord | None = None
         self._record: RequestRecord | None = None
+        self._closing_record: RequestRecord | None = None
         self._is_closed = False  # By a front end, whose record replaces that of this scheduler.
         self._is_continued = False  # The latest front end attached after the interruption.
         self._is_buffered = opening.is_buffered
@@ -190,9 +191,14 @@ class Hold:
         self._stop_sending()
         self.latest.outbox.send(messages.FenceStream(self.latest.stream_id))
 
-    def keep_earlier_record(self, message: messages.KeepEarlierRecord) -> None:
-        if (message.paid_count, message.record.client_request_id) == (self.start_count, self.first_request_id):
-            self._earlier_record = message.record
+    def keep_record(self, message: messages.KeepEarlierRecord | messages.KeepClosingRecord) -> None:
+        record = message.record
+        if isinstance(message, messages.KeepClosingRecord):
+            if record.request_id == self.request_id:
+                self._closing_record = record
+                self._send_earlier_record()
+        elif (message.paid_count, record.client_request_id) == (self.start_count, self.first_request_id):
+            self._earlier_record = record
             self._send_earlier_record()
 
     def detach_frontend(self, attachment: Attachment) -> None:
@@ -302,8 +308,9 @@ class Hold:
 
     def _merge_records(self) -> RequestRecord | None:
         """Return the record of the paid tokens, once those of all parts are known."""
+        own_record = self._closing_record if self._is_closed else self._record
         records = [self._earlier_record] if self.start_count else []
-        records += [None if self._is_closed else self._record] if self._paid_count > self.start_count else []
+        records += [own_record] if self._paid_count > self.start_count else []
         return merge_part_records(list(filter(None, records))) if records and all(records) else None
 
     def _send_earlier_record(self) -> None:

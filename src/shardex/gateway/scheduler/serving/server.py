@@ -108,9 +108,9 @@ class StreamServer(SchedulerStatus):
             self._attach_stream(frontend, message)
         elif isinstance(message, messages.ReleaseHolds):
             self._holds.release_holds(message.hold_id)
-        elif isinstance(message, messages.KeepEarlierRecord):
+        elif isinstance(message, messages.KeepEarlierRecord | messages.KeepClosingRecord):
             for hold in self._holds.find_holds(message.hold.hold_id, message.hold.request_digest):
-                hold.keep_earlier_record(message)
+                hold.keep_record(message)
         elif owner := self._find_owner(frontend, message):
             sink = owner.sinks[message.stream_id]
             sink.handle_message(message)
