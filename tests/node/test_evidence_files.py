@@ -86,3 +86,14 @@ async def test_evidence_of_every_member_would_leave_most_of_the_quota_free(tmp_p
     stored_bytes = sum(len(entry.value) for entry in entries.values())
     assert 6000 * stored_bytes < DEFAULT_QUOTA_BYTES / 4
     assert stored_bytes + sum(path.stat().st_size for path in tmp_path.glob("evidence/*")) >= size_bytes
+
+
+async def test_replica_that_cannot_write_a_file_convicts_through_the_store(tmp_path):
+    (tmp_path / "evidence").touch()
+    store, content = open_store(f"sqlite:///{tmp_path}/store.sqlite"), bytes(evidence.MAX_STORED_SIZE_BYTES + 1)
+    node = SimpleNamespace(registry=Registry(store), data_directory=tmp_path, node_id="replica")
+    try:
+        await evidence.convict_with_evidence(node, "member", "reason", content)
+        assert [chunk async for chunk in evidence.stream_evidence(node, "member")] == [content]
+    finally:
+        await store.close()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import random
 from collections.abc import AsyncGenerator
 from pathlib import Path
@@ -12,9 +13,12 @@ from shardex.errors import NotFoundError, UnavailableError
 from shardex.files import sync_directory, write_atomically
 from shardex.node.runtime import Node
 from shardex.registry.holdings import Holdings
+from shardex.store.blob import MAX_BLOB_SIZE_BYTES
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress, Request
 from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
 
 # Evidence is never deleted. Even that of 6,000 convictions must leave most of the store's quota of 8 GiB free.
 MAX_STORED_SIZE_BYTES = 256 << 10
@@ -55,8 +59,13 @@ async def convict_with_evidence(node: Node, member_id: str, reason: str, content
     try:
         blob_id = await asyncio.to_thread(write_file)
     except OSError as error:
-        raise UnavailableError(f"cannot write size_bytes={len(content)} to {directory}: {error}") from None
-    await node.registry.record_conviction(member_id, reason, blob_id, node.node_id)
+        message = f"cannot write size_bytes={len(content)} to {directory}: {error}"
+        if len(content) > MAX_BLOB_SIZE_BYTES:
+            raise UnavailableError(message) from None
+        logger.error("%s; writing the evidence to the store, where it counts toward the quota", message)
+        await node.registry.convict(member_id, reason, content)  # A full disk must not protect a cheater.
+    else:
+        await node.registry.record_conviction(member_id, reason, blob_id, node.node_id)
 
 
 async def answer_read(node: Node, connection: Connection, request: ReadEvidence) -> bytes:
