@@ -115,7 +115,8 @@ def _has_all_tokens(exchange: Exchange) -> bool:
     token_count, max_tokens = len(exchange.token_ids), exchange.body["max_tokens"]
     if exchange.context_length:
         return len(exchange.body["prompt"]) + token_count == exchange.context_length
-    is_cut = exchange.may_exhaust_credit and RESERVED_TOKEN_COUNT <= token_count < max_tokens
+    min_token_count = 1 if exchange.has_lost_scheduler else RESERVED_TOKEN_COUNT
+    is_cut = exchange.may_exhaust_credit and min_token_count <= token_count < max_tokens
     return bool(token_count == max_tokens or (is_cut and exchange.finish_reason == "length"))
 
 

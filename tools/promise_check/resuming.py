@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import enum
 import json
+import math
 import random
 import time
 import uuid
@@ -15,7 +16,8 @@ from promise_check.client import Client, Connection, Exchange
 from promise_check.coop import Json
 
 SILENCE_TIMEOUT_S = 3  # For a readiness probe; the response then moves to another gateway.
-RESUME_TIMEOUT_S = 25  # From the end of the last accepted connection. A hold lasts 30 s.
+RESUME_TIMEOUT_S = 25  # From the end of the first or the last accepted connection. A hold lasts 30 s.
+OUTAGE_TIMEOUT_S = 150  # Replaces it while the gateways refuse a stream, because a hold outlasts a store outage.
 MAX_REFUSAL_COUNT = 4  # Of a request that has not started.
 RETRIED_STATUSES = (421, 429, 503)
 
@@ -42,8 +44,8 @@ class ResumingRequest:
         exchange, refusal_count = self.exchange, 0
         exchange.is_resuming = True
         self.client.exchanges.append(exchange)
-        index, deadline_s = exchange.gateway_index, time.monotonic() + RESUME_TIMEOUT_S
-        while not self._is_finished and time.monotonic() < deadline_s and refusal_count < MAX_REFUSAL_COUNT:
+        index, lost_at_s, timeout_s = exchange.gateway_index, math.inf, RESUME_TIMEOUT_S
+        while not self._is_finished and time.monotonic() < lost_at_s + timeout_s and refusal_count < MAX_REFUSAL_COUNT:
             exchange.error, exchange.has_error_response = "", False
             connection = Connection(index, time.monotonic())
             reading = asyncio.create_task(self._read_response(connection))
@@ -58,8 +60,10 @@ class ResumingRequest:
                 exchange.error = repr(error)
                 self._may_be_held |= not isinstance(error, aiohttp.ClientConnectorError)
             connection.ended_at_s = time.monotonic()
-            if connection in exchange.connections:
-                deadline_s = time.monotonic() + RESUME_TIMEOUT_S
+            if connection in exchange.connections or lost_at_s == math.inf:
+                lost_at_s, timeout_s = time.monotonic(), RESUME_TIMEOUT_S
+            elif self._event_ids and exchange.has_error_response:
+                timeout_s = OUTAGE_TIMEOUT_S
             refusal_count += exchange.has_error_response and exchange.status != 421 and not self._may_be_held
             index = self._select_other_gateway(index)
             await asyncio.sleep(0 if self._is_finished else 0.2)
