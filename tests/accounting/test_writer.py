@@ -383,6 +383,17 @@ async def test_write_that_times_out_during_a_pause_refuses_no_request(cooperativ
 
 
 @simulate
+async def test_pending_duration_shows_a_stall_before_it_counts_as_a_failure(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(3)
+    assert gateway.writer.get_failure_duration_s() == 0 and gateway.writer.get_pending_duration_s() > 1
+    gateway.store.is_partitioned = False
+    await gateway.commit_request([create_job("member")])
+    assert gateway.writer.get_pending_duration_s() == 0
+
+
+@simulate
 async def test_requests_are_refused_while_the_store_accepts_no_write(cooperative):
     (gateway,) = await start_gateways(cooperative, 1)
     await gateway.commit_request([create_job("member")])

@@ -78,6 +78,7 @@ class ScriptedEngine:
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0, process_id=b"")
+        self.writer.get_pending_duration_s = lambda: 0.0
         self.writer.get_unconfirmed_time_s, self.writer.confirm_charge = lambda: math.inf, lambda _: None
         self.auditor = SimpleNamespace(replica_prober=SimpleNamespace(unresponsive_ids=set(), responses={}))
         self.auditor.judges = SimpleNamespace(

@@ -268,6 +268,7 @@ def start_scheduler():
         generate=mock.Mock(side_effect=lambda *_: asyncio.Event().wait()), is_changing_owner=lambda _: False
     )
     engine.create_request_id = map(str, itertools.count()).__next__
+    engine.writer.get_pending_duration_s = lambda: 0.0
     server, received, stream_ids = StreamServer(node, engine), [], itertools.count()
     server.get_recovery_s, server._is_within_share = lambda: 0, lambda *_: False
     channel = connect_in_memory("gateway", lambda _, message: received.append(message), server.handle_message)
@@ -374,6 +375,23 @@ async def test_hold_is_evicted_before_a_request_is_refused_once_its_client_had_t
         kinds = {each.stream_id: each.failure_kind for each in received}
         assert kinds[3] is messages.FailureKind.TEMPORARY, "the front end must try again"
         assert is_held(server, attached_key) and not is_held(server, held_key)
+
+
+@run_in_virtual_time
+async def test_hold_does_not_age_while_the_store_stalls():
+    """An attachment needs the store, also while the lease lasts."""
+    with start_scheduler() as (server, open_stream, _):
+        key, engine = await open_stream(), server._engine
+        engine.admission.require_capacity.side_effect = OverloadedError("full")
+        engine.writer.get_pending_duration_s = lambda: 2.0
+        await asyncio.sleep(15)
+        await open_stream("bob", is_detached=False)
+        assert is_held(server, key)
+        engine.writer.get_pending_duration_s = lambda: 0.0
+        await asyncio.sleep(29)
+        assert is_held(server, key)
+        await asyncio.sleep(3)
+        assert not is_held(server, key)
 
 
 @run_in_virtual_time

@@ -166,6 +166,7 @@ class Simulation:
         engine.admission.planner.step_shares = {}
         engine.create_request_id = map(str, itertools.count()).__next__
         engine.writer.process_id, engine.writer.get_unconfirmed_time_s = b"process", lambda: math.inf
+        engine.writer.get_pending_duration_s = lambda: 0.0
         self.server, self.link = StreamServer(node, engine), SchedulerLink(trust, self, False, lambda: 0.02)
         self.server._fair_share = mock.Mock()
 

@@ -88,6 +88,10 @@ class LogAppender:
         """Return for how long the current append or claim has been retried, or 0 before WRITE_FAILURE_TIMEOUT_S."""
         return get_monotonic_s() - self._started_at_s if self._write_error else 0.0
 
+    def get_pending_duration_s(self) -> float:
+        """Return for how long the current append has waited for the store, or 0 if there is none."""
+        return get_monotonic_s() - self._started_at_s if self._unfinished_append else self.get_failure_duration_s()
+
     async def claim_log(self) -> None:
         """Fence the previous incarnation, return its allowances and take over its open checks. Retry forever."""
         started_at_s, self._failure_count = get_monotonic_s(), 0

@@ -340,6 +340,9 @@ class LedgerWriter:
     def get_failure_duration_s(self) -> float:
         return self._appender.get_failure_duration_s()
 
+    def get_pending_duration_s(self) -> float:
+        return self._appender.get_pending_duration_s()
+
     def withdraw_requests(self, request_ids: Collection[str], error: Exception) -> None:
         """Fail the commits of these requests with `error`, except those whose batch may already be in the store."""
         sent_count = len(self._unfinished_commit[0].requests) if self._unfinished_commit else 0

@@ -317,7 +317,8 @@ class StreamServer(SchedulerStatus):
         self.open_count -= 1
 
     async def _sweep_frontends(self) -> None:
-        if self._node.trust.has_lease:  # Otherwise no client can attach, and no hold has a running generation.
+        # A client can attach only with a lease and the store, so a hold does not age without them.
+        if self._node.trust.has_lease and self._engine.writer.get_pending_duration_s() < SWEEP_INTERVAL_S:
             self._holds.expire_holds()
         self._refusals.decay_counts()
         for channel, frontend in list(self._frontends.items()):
