@@ -190,6 +190,18 @@ async def test_old_buffered_request_is_repeated_after_its_scheduler_loses_a_last
     assert sorted(len(each.engine.requests) for each in schedulers) == [0, 1, 1]
 
 
+@pytest.mark.parametrize("failure_count", [3, 100])
+async def test_long_try_makes_earlier_refusals_stale_a_bounded_number_of_times(monkeypatch, schedulers, failure_count):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 1)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.MEMBER_STALL_TIMEOUT_S", 0)
+    scripts = [[400, NoRouteError("no member")] for _ in range(failure_count)]
+    for each in schedulers:  # Each failing try takes longer than TAKEOVER_TIMEOUT_S.
+        each.engine.scripts, each.engine.step_duration_s = scripts, 0.55
+    with pytest.raises(ApiError, match="no member") if failure_count > 3 else contextlib.nullcontext():
+        await send_request(schedulers[0])
+    assert sum(len(each.engine.requests) for each in schedulers) == 4
+
+
 async def test_heartbeat_reports_the_share_of_refused_requests(gateway, remote, packed_model):
     remote.engine.scripts = [[UnavailableError("no chain")]]
     with pytest.raises(ApiError, match="HTTP 503"):

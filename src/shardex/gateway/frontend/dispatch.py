@@ -41,6 +41,7 @@ MEMBER_STALL_TIMEOUT_S = (
 )
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.5
+MAX_RESTART_COUNT = 3  # Of TAKEOVER_TIMEOUT_S, each after a try that outlasted it and then lost a block's last holder.
 MAX_TRY_COUNT = 4  # Of reachable schedulers, before a request is refused or waits.
 # A refused retry spends 1 of a front end's budget. Each request adds to it, as does time.
 RETRIES_PER_REQUEST = 0.5
@@ -128,7 +129,7 @@ class Dispatcher:
         affinity_key = self._create_affinity_key(account_id, manifest, parameters)
         # By scheduler ID and its chain count, because one that has gained a partition is worth another try.
         refusals: dict[tuple[str, int], Refusal] = {}
-        deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S
+        deadline_s, delay_s, restart_count = math.inf, MIN_RETRY_DELAY_S, 0
 
         has_tried, stall_end_s = False, get_monotonic_s() + MEMBER_STALL_TIMEOUT_S
         self._retry_budget.add_request()
@@ -150,6 +151,10 @@ class Dispatcher:
                     return result
                 if isinstance(result.error, NoRouteError) and len(candidates) > 1 and get_monotonic_s() < stall_end_s:
                     result = result._replace(is_temporary=True)
+                is_long = isinstance(result.error, NoRouteError) and get_monotonic_s() > tried_at_s + TAKEOVER_TIMEOUT_S
+                if is_long and restart_count < MAX_RESTART_COUNT:  # The other schedulers may have recovered meanwhile.
+                    refusals = {each: refusal._replace(is_temporary=True) for each, refusal in refusals.items()}
+                    deadline_s, restart_count = math.inf, restart_count + 1
                 refusals[key] = result
                 # A scheduler that is lost, or has lost a block's last holder, may have worked on it for minutes.
                 may_have_worked = result.is_temporary or isinstance(result.error, NoRouteError)
