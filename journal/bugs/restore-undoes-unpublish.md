@@ -7,6 +7,6 @@
 
 **Rejected.** Unpublishing every model at a restore, as API keys expire, would need each publisher's weights again. Revoking the manifest would be permanent, and end running requests.
 
-**Remains.** A name that was unpublished and then published again after the backup stays unpublished until that `publish` is repeated. A running coordinator takes up to 1 s to notice a rollback.
+**Remains.** A name that was unpublished and then published with [another manifest](republished-name-stays-withdrawn.md) after the backup stays unpublished until that `publish` is repeated. A running coordinator takes up to 1 s to notice a rollback.
 
 **Tests.** `tests/coordinator/test_unpublished.py`.

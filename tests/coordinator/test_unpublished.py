@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from shardex.coordinator import unpublished
@@ -65,3 +66,31 @@ async def test_name_that_a_rollback_removes_is_not_recorded_as_unpublished(plane
     await asyncio.sleep(10 * unpublished.POLL_INTERVAL_S)
     await unpublish_name(plane, coordinator, "withdrawn")
     assert b"lost" not in (coordinator.data_directory / unpublished.FILE_NAME).read_bytes()
+
+
+async def test_restore_keeps_a_manifest_that_was_published_again(plane, tmp_path):
+    (coordinator,), arguments = plane.coordinators, (tmp_path / "backup", "--data-dir", plane.operator.path)
+    path, names = coordinator.data_directory / unpublished.FILE_NAME, ("same", "replaced", "withdrawn")
+    await publish_rows(plane, coordinator, **dict.fromkeys(names, create_row(1)))
+    await asyncio.to_thread(run_shardex, "store", "backup", *arguments)
+    for name in names:
+        await unpublish_name(plane, coordinator, name)
+    other_row = ModelRecord("2" * 64, SIGNER_ID, 2)
+    await publish_rows(plane, coordinator, same=create_row(2), replaced=other_row, withdrawn=create_row(2))
+    await unpublish_name(plane, coordinator, "withdrawn")
+    await wait_until(lambda: msgspec.msgpack.decode(path.read_bytes())["published_at_s"]["withdrawn"] == 2)
+    await plane.stop_node("coordinator-0")
+    plane.erase_store()
+    await asyncio.to_thread(run_shardex, "store", "restore", *arguments)
+
+    models = (await plane.start_coordinator(0)).registry.models
+    await wait_until(lambda: models.rows.keys().isdisjoint({"replaced", "withdrawn"}))
+    await asyncio.sleep(10 * unpublished.POLL_INTERVAL_S)
+    await models.refresh()
+    assert list(models.rows) == ["same"]
+
+
+def test_file_of_version_1_is_read(tmp_path):
+    path = tmp_path / "names"
+    path.write_bytes(msgspec.msgpack.encode({"format_version": 1, "published_at_s": {"a": 3.0}}))
+    assert unpublished._load_names(path) == unpublished._SavedNames(2, {"a": 3.0}, {})
