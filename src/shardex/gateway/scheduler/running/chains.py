@@ -207,6 +207,7 @@ class Chains:
             finally:
                 is_planned = False
             is_relayed = request.is_fully_verified or self._node.config.relay_all_edges
+            is_relayed |= failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE  # A direct edge's failure has no known cause.
             remaining_count = request.max_tokens - len(generated_ids)
             is_timed = job.costs.is_compute_bound and request.max_tokens > 1
             route = self._router.create_route(manifest_id, members, is_relayed, is_timed)
