@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import errno
 import math
 import random
 from unittest import mock
@@ -18,6 +19,7 @@ from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
 from shardex.ledger.receipt import compute_digest
+from shardex.member.forwarding import Forwarder
 from shardex.member.job import LoadedBlock
 from shardex.member.speculative_job import SpeculativeJob
 from shardex.model.job import JobInput, Sampling
@@ -244,3 +246,15 @@ async def test_stale_steps_beyond_the_rejected_positions_fail_the_attempt(create
         assert not chain.attempt.ended.done()
         chain.attempt.handle_step("member-3", 4, Step(TICKET_ID, 4, b""))
     assert "expected branch=4" in str(chain.attempt.ended.result())
+
+
+async def test_full_disk_during_a_rollback_fails_the_job_and_is_reported(create_chain):
+    chain = create_chain(lambda: True, 3)
+    job, spool = chain.jobs[2], chain.spools[2]
+    chain.run_until(lambda: job._discarded_count, random.Random(0))
+    spool._write_record = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+    forwarder = Forwarder(spool, None, mock.Mock())
+    with mock.patch.object(SpeculativeJob, "fail") as fail:
+        forwarder.forward_steps([job], [chain.outputs[2]], False)
+    assert forwarder.write_error == "cannot write to the spool: No space left on device"
+    assert [call.args[1] for call in fail.call_args_list] == [forwarder.write_error]

@@ -99,7 +99,11 @@ class Forwarder:
             if job.needs_trace:
                 trace = job.take_trace(job.cache)
                 output, committed_output = trace + output, trace + committed_output
-            results.append((job, job.complete_step(output, committed_input, committed_output)))
+            try:
+                results.append((job, job.complete_step(output, committed_input, committed_output)))
+            except UnavailableError as error:  # A rollback of drafts writes to the spool.
+                self._fail_jobs([job], error)
+                continue
             ticket_id, index = job.ticket.ticket_id, job.loaded.block_index
             parts += (ticket_id, index, committed_input), (ticket_id, index + 1, committed_output)
         try:
