@@ -1,6 +1,8 @@
 """Checks reach the replicas that can judge them, and an overload adds no work."""
 
 import asyncio
+import contextlib
+import functools
 from unittest import mock
 
 import pytest
@@ -111,3 +113,38 @@ async def test_idle_replicas_take_turns_at_probes_and_a_paused_one_is_found(mode
     simulation.replicas["7"].is_running.clear()
     await asyncio.sleep(22)
     assert all(each.prober.unresponsive_ids == {"7"} for each in simulation.gateways)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checks-computed-twice: a started job is not withdrawn")
+@run_in_virtual_time
+async def test_slow_replicas_compute_each_check_about_once(model, monkeypatch):
+    size = Size(gateway_count=3, replica_count=3, model_count=3, positions_per_s=1200)
+    simulation = Simulation(model, monkeypatch, seed=0, size=size)
+    delays_s = await simulation.run_checks(0.5, duration_s=100)
+    assert await simulation.count_judged_jobs() < 1.05 * len(delays_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="large-block-reloads: a gateway knows no loaded block")
+@run_in_virtual_time
+async def test_check_goes_to_the_holder_that_has_its_large_block_loaded(model, monkeypatch):
+    size = Size(gateway_count=1, replica_count=2, model_count=1)
+    monkeypatch.setattr(Simulation, "_draw_holders", lambda _: ["0", "1"])
+    monkeypatch.setattr(judges, "MIN_MULTIPLICATIONS_PER_S", 1e3)  # The timeouts of a large block exceed its loading.
+    simulation, loaded_indices, loads = Simulation(model, monkeypatch, seed=0, size=size), {"0": 0, "1": 1}, []
+
+    @contextlib.asynccontextmanager
+    async def hold_block(replica_id, _manifest, block_index, _working_bytes):
+        """Each replica has memory for one block."""
+        if loaded_indices[replica_id] != block_index:
+            loads.append((replica_id, block_index))
+            await asyncio.sleep(25)
+            loaded_indices[replica_id] = block_index
+        yield
+
+    for replica_id, replica in simulation.replicas.items():
+        replica.queue._hold_block = functools.partial(hold_block, replica_id)
+    monkeypatch.setattr(simulation._random, "randrange", mock.Mock(side_effect=[0, 1] * 4))  # The checks' blocks.
+    for _ in range(8):
+        await simulation.run_model_check(0)
+        await asyncio.sleep(10)
+    assert loads == []

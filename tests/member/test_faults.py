@@ -4,12 +4,15 @@ import asyncio
 import shutil
 from unittest import mock
 
+import msgspec
 import pytest
 
 from shardex.chain import spool
+from shardex.chain.layout import JobSize
 from shardex.chain.messages import OpenSession
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.member.assignment import AssignmentFollower
 from shardex.member.behavior import Behavior
 from shardex.member.components import Member
@@ -172,3 +175,16 @@ async def test_failed_write_stops_being_a_fault_without_another_job(member, monk
 async def test_admitted_block_that_is_not_loaded_is_a_fault(member):
     member.follower.loaded_blocks.clear()
     assert (await get_reported_faults(member)).is_local
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-spool-fails-request: the status omits evidence")
+async def test_scheduler_plans_no_job_for_spool_space_that_holds_evidence(member):
+    gateway, member_spool = open_session(member, GATEWAYS[0]), member.worker._spool
+    member.node.config = msgspec.structs.replace(member.node.config, max_spool_bytes=1 << 20)
+    member_spool._quota_bytes = 1 << 20
+    member_spool.extend_edge(b"ended job", 1, bytes(600 << 10))
+    member_spool.close_segment()
+    member.worker._send_status()
+    state, size = MemberState("member"), JobSize(0, 600 << 10)
+    state.max_job_size = gateway.send.call_args.args[0].max_job_size
+    assert state.has_room(size) == member_spool.has_room(size.spool_bytes)

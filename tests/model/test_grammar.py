@@ -10,7 +10,7 @@ import pytest
 from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers
 
 from shardex.errors import InvalidInputError
-from shardex.model.text.grammar import create_json_grammar
+from shardex.model.text.grammar import MASK_LIMITS, Constraint, create_json_grammar
 from shardex.model.text.matchers import create_matcher_cache
 from shardex.model.text.tokenizer import ModelTokenizer
 from tests.model.schema_generator import SPECIAL_TEXT, create_schema
@@ -246,3 +246,19 @@ def test_patterns_that_forbid_every_name_leave_no_additional_one(sampler):
         sampler.cache.check_grammar(create_json_grammar(schema, {}))
     merged = {"allOf": [{"patternProperties": {".*": {"type": "integer"}}}, {"properties": {"a": {}}}]}
     assert sampler.is_accepted(merged, '{"a": 1, "b": 2}')
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="slow-mask-fails-after-charge: only one mask is tried")
+async def test_ambiguous_schema_is_refused_or_gives_every_mask(sampler, monkeypatch):
+    monkeypatch.setattr("shardex.model.text.grammar.MASK_LIMITS", MASK_LIMITS._replace(cpu_time_s=1.0))
+    monkeypatch.setattr("shardex.model.text.grammar.COMPILE_LIMITS", MASK_LIMITS)  # A margin for slow machines.
+    tree = {"$ref": "#/$defs/tree"}
+    alternatives = [{"type": "array", "items": tree, "maxItems": 20 + index} for index in range(1000)]
+    schema = {"properties": {"a": tree}, "required": ["a"], "$defs": {"tree": {"anyOf": alternatives}}}
+    arguments = VOCABULARY_SIZE, (EOS_ID,), "account", create_json_grammar(schema, {})
+    try:
+        constraint = await Constraint.compile_grammar(sampler.tokenizer, *arguments)
+    except InvalidInputError:
+        return  # It is refused before any charge.
+    token_ids = sampler.native.encode('{"a": [[[[], [], [[[], []], [').ids
+    assert await constraint.compute_mask(token_ids)

@@ -232,3 +232,16 @@ async def test_ended_command_ends_its_backup(tmp_path, running_backup, signal_nu
     process.wait(30)
     await wait_until(lambda: have_ended(children))
     assert [path.name for path in (tmp_path / "output").iterdir()] in ([], ["backup"])  # No temporary file.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused-backup-child: its read transaction stays open")
+async def test_log_stays_bounded_while_the_reader_of_a_backup_is_paused(tmp_path):
+    store = open_store(f"sqlite://{tmp_path}/source.db")
+    await Table(store, "table", int).write(ROWS)
+    async with store.export_entries(tmp_path) as export:
+        next(iter(export.entries))  # A stopped `create_backup` reads no further.
+        for index in range(24):
+            await store.transact({}, {"key": bytes([index]) * (512 << 10)})
+        size_bytes = (tmp_path / "source.db-wal").stat().st_size
+    await store.close()
+    assert size_bytes < 8 << 20  # Twice SQLite's threshold for a checkpoint.

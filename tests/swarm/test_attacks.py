@@ -430,3 +430,35 @@ async def test_publisher_may_announce_a_limited_number_of_files(network, sample,
     connection.send(AnnounceFile(file_ids[2], None, True))
     with pytest.raises(UnavailableError):  # The tracker closes the connection.
         await connection.call(FindPeers(file_ids[2], 1, frozenset(), False), 10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(ProtocolError, UnavailableError), reason="tamperer-not-convicted: it resembles a bad path"
+)
+async def test_audit_convicts_a_source_whose_every_chunk_differs_from_its_hash(network, sample, monkeypatch):
+    intercept_chunks(monkeypatch, alter_payload_in_transit)  # The source sends the true hash, and other bytes.
+    source = await network.add_source(sample)
+    with pytest.raises(VerificationError):
+        await run_sampling(network, source, sample)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="origin-exhaustion: referrals go to the first callers")
+async def test_several_members_cannot_use_up_the_referrals_to_an_origin(network, sample, monkeypatch):
+    origin = await network.add_source(sample, Role.REPLICA)
+    *greedy_members, honest = [await network.add_source(sample) for _ in range(6)]
+    await origin.tracker_connection.call(FindPeers(sample.file_id, 1, frozenset(), False), 60)  # It has announced.
+    for module in ("limits", "tracker"):
+        monkeypatch.setattr(f"shardex.swarm.{module}.get_monotonic_s", lambda: 2.0**30)
+    request = FindPeers(sample.file_id, 1, frozenset(), True)
+    for member in greedy_members * tracker.MAX_REFERRALS_PER_PEER:
+        await member.tracker_connection.call(request, 60)
+    assert origin.address in (await honest.tracker_connection.call(request, 60)).addresses
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="origin-exhaustion: a new link is not replaced")
+async def test_members_with_one_new_link_each_cannot_fill_an_origin(network, sample, monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ORIGIN_LINK_COUNT", 4)
+    monkeypatch.setattr(peers, "REPLACEMENT_STALL_TIME_S", 3600.0)  # As if each member renewed its link in time.
+    origin = await network.add_source(sample, Role.REPLICA)
+    streams = [(await open_link(create_connector(network)[1], origin.address, sample))[0] for _ in range(5)]
+    assert not streams[-1].is_closed
