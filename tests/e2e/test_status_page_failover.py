@@ -139,5 +139,6 @@ async def test_page_at_a_lost_gateway_states_the_cause_the_cost_and_the_next_ste
         await expect(links).to_have_attribute("href", other_url + "/")
     await expect(page.locator("#chat-notice")).to_be_hidden()
     await cluster.restart_node(gateway)
-    await expect(footer).to_contain_text(re.compile(r" · \d+ jobs, (at least )?[\d,]+ credit · balance"))
+    # The gateway may have died before it acknowledged a token, and then there is no record.
+    await expect(footer).to_contain_text(re.compile(r"([\d,]+ credit|no charge is recorded so far) · balance"))
     await expect(footer).not_to_contain_text("not known")
