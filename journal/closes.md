@@ -91,5 +91,5 @@ A request that the index does not cover is searched as before.
 - **A continuation recomputes.** On a large model that takes as long as its prompt and output did, although the members may still have their caches.
 - **Only the last member's own job waits for the last edge.** If it and all members after a drawn one withhold their edges, that job is excused and paid, as it is when a scheduler's disk is lost.
 - **A new scheduler may start jobs before it sees the closer's claim,** for as long as its mirror lags. The same holds for a draw that a woken scheduler records.
-- **A front end that is lost between its seal and its close** leaves the last interim record standing, even if the scheduler wakes.
-- **A buffered answer that was sent** just before its scheduler crashed is still paid by the treasury. Only the front end knows that it was sent, and it does not learn whether that was recorded.
+
+A [seal without a close](bugs/front-end-lost-after-seal.md) and a [sent answer that the treasury paid](bugs/treasury-pays-sent-answer.md) were fixed later.

@@ -1,7 +1,6 @@
 """A front end's gateway closes the streams of a lost scheduler. `test_close_schedules` covers races in the ledger."""
 
 import asyncio
-import contextlib
 
 import pytest
 from msgspec.structs import replace
@@ -378,7 +377,6 @@ async def test_close_outlasts_an_outage_of_the_store(harness, gateway):
     assert await list_credits(harness, request) == [25] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="front-end-lost-after-seal: the seal has no record")
 @simulate
 async def test_woken_scheduler_records_a_stream_whose_front_end_was_lost_after_its_seal(harness, gateway):
     frontend, request = await start_stream(harness, gateway)
@@ -390,6 +388,25 @@ async def test_woken_scheduler_records_a_stream_whose_front_end_was_lost_after_i
     closing.cancel()
     gateway.store.is_partitioned = False
     await asyncio.sleep(30)
-    with contextlib.suppress(SealedRequestError):
-        await request.commit_record(25, "")
+    await request.commit_record(25, "")
+    assert await list_credits(harness, request) == [25] * 4
+
+
+@simulate
+async def test_woken_front_end_does_not_write_the_close_of_a_deleted_seal(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    gateway.store.is_partitioned, commit_close = True, frontend.writer.commit_close
+
+    def lose_store(*arguments):
+        frontend.store.is_partitioned, frontend.writer.commit_close = True, commit_close
+        gateway.store.is_partitioned = False
+        return commit_close(*arguments)
+
+    frontend.writer.commit_close = lose_store
+    closing = asyncio.create_task(request.close_stream(frontend, 30, 25))
+    await asyncio.sleep(40)
+    request.billing.update_attempt(request.create_attempt(30), is_running=False)
+    await request.billing.commit_record(20, is_interim=False)
+    frontend.store.is_partitioned = False
+    await closing
     assert await list_credits(harness, request) == [25] * 4

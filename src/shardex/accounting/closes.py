@@ -6,6 +6,8 @@ Two logs must never pay for the same position, so a request has one writer at a 
 - A request is sealed only if its own log cannot add to it: its record is final, or its process does not hold the log.
   The seal is conditional on FENCE_KEY, which every claim of a log rewrites.
 - A process that claims its log again reads the seals first, and drops those requests' records.
+- A seal may lose its writer before the close. The request's own log may then delete it, again conditionally on
+  FENCE_KEY, so a fenced writer reads its seals again before it writes a close.
 - A close continues the newest record, which is read after the seal. So a repeated close adds nothing.
 - A held stream may have several front ends. Only the one that `ledger.ownership` names may seal it. Any other waits
   for that seal, and takes over once the request's log has been lost for TAKEOVER_POLL_COUNT polls.
@@ -31,7 +33,7 @@ from shardex.accounting import layout
 from shardex.accounting.history import CONCURRENT_SEARCH_COUNT, History
 from shardex.accounting.log import decode_heads
 from shardex.accounting.owners import Owners
-from shardex.accounting.seals import decode_seal, encode_seal
+from shardex.accounting.seals import decode_seal, decode_sealing_process_id, encode_seal
 from shardex.accounting.writer import LedgerWriter
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
@@ -39,6 +41,7 @@ from shardex.ledger.records import RequestRecord
 from shardex.ledger.request_id import parse_request_id
 from shardex.ledger.segment import LoggedRequest
 from shardex.store.interface import ROLLBACK_KEY, Selector, Store
+from shardex.store.read_batcher import ReadBatcher
 from shardex.tasks import run_periodically, wait_for_event
 
 logger = logging.getLogger(__name__)
@@ -59,6 +62,7 @@ RETRY_DELAY_S = 0.5
 # Two minutes, which is as long as a stream outlasts an outage. They are counted, so an outage of the store adds none.
 TAKEOVER_POLL_COUNT = 480
 LAST_TAKEOVER_POLL_COUNT = 520  # For a front end that has sent fewer tokens than another, and so may lack receipts.
+MAX_DELETION_TRY_COUNT = 8
 MAX_SEAL_COUNT = 400  # Per transaction.
 
 CreateRecord = Callable[[LoggedRequest | None], Awaitable[RequestRecord | None]]
@@ -165,6 +169,8 @@ class Closes:
         self._history = history
         self._unsealed: dict[Close, None] = {}  # An ordered set.
         self._lookup_window = LookupWindow()
+        self._reads = ReadBatcher(store)
+        writer.delete_seal = self._delete_abandoned_seal
 
     async def run(self) -> NoReturn:
         await run_periodically(self._seal_requests, SEAL_INTERVAL_S)
@@ -184,7 +190,7 @@ class Closes:
         close.record = None
         while get_monotonic_s() < close.expiry_s:
             try:
-                rollback_count = self._writer.rollback_count
+                rollback_count, fence_count = self._writer.rollback_count, self._writer.fence_count
                 is_sealed = not close.should_acquire and await self._wait_for_seal(close)
                 if close.should_acquire:
                     if close.acquire and await close.acquire():
@@ -202,7 +208,7 @@ class Closes:
                     return None
                 if is_sealed and get_monotonic_s() < close.expiry_s:
                     close.may_be_written, close.written = True, None
-                    revision = await self._writer.commit_close(record, rollback_count)
+                    revision = await self._writer.commit_close(record, fence_count)
                     close.record, close.written = record, (LoggedRequest(revision, record), rollback_count)
                     return record
             except UnavailableError as error:
@@ -210,6 +216,31 @@ class Closes:
                 await asyncio.sleep(RETRY_DELAY_S)
         logger.warning("the close of request_id=%s has expired after %g s", close.request_id, CLOSE_TIMEOUT_S)
         return None
+
+    async def _delete_abandoned_seal(self, request_id: str) -> bool:
+        """Return whether the seal of this log's request had no close, could get none, and is now deleted."""
+        key = layout.SEAL_PREFIX + request_id
+        for _ in range(MAX_DELETION_TRY_COUNT):
+            try:
+                snapshot = await self._reads.read(*map(Selector, (key, layout.FENCE_KEY, ROLLBACK_KEY)))
+                locator, process_id = decode_seal(snapshot, request_id), decode_sealing_process_id(snapshot, request_id)
+                if not (locator and process_id):
+                    return False
+                head_key = layout.HEAD_PREFIX + locator.writer_id
+                head = layout.decode_entry(await self._reads.read(Selector(head_key)), head_key, layout.Head)
+                if head.is_active and head.process_id == process_id:
+                    return False
+                async with self._history.search_slots:
+                    if await self._history.find_close(request_id, locator):
+                        return False
+                conditions = {
+                    each: layout.get_revision(snapshot, each) for each in (key, layout.FENCE_KEY, ROLLBACK_KEY)
+                }
+                if await self._store.transact(conditions, {}, [key]):
+                    return True
+            except UnavailableError:
+                await asyncio.sleep(RETRY_DELAY_S)
+        return False
 
     async def _wait_for_seal(self, close: Close) -> bool:
         close.is_sealed = False  # A rollback of the store may have lost an earlier one.
@@ -238,7 +269,7 @@ class Closes:
             await self._seal_group(group)
 
     async def _seal_group(self, closes: list[Close]) -> None:
-        rollback_count = self._writer.rollback_count
+        fence_count = self._writer.fence_count
         keys = {layout.FENCE_KEY, ROLLBACK_KEY, layout.REVISION_OFFSET_KEY}
         keys.update(layout.HEAD_PREFIX + close.writer_id for close in closes)
         keys.update(
@@ -263,11 +294,14 @@ class Closes:
             elif close.observe_ended_log() and close.request_id not in new_closes:  # One gateway can have two.
                 close.may_be_sealed, close.has_other_seal = True, False  # A rollback may have lost the other one.
                 new_closes[close.request_id] = close
-        puts = {layout.SEAL_PREFIX + key: encode_seal(close.locator, offset) for key, close in new_closes.items()}
+        puts = {
+            layout.SEAL_PREFIX + key: encode_seal(close.locator, self._writer.process_id, offset)
+            for key, close in new_closes.items()
+        }
         conditions = {key: layout.get_revision(snapshot, key) for key in (layout.FENCE_KEY, ROLLBACK_KEY, *puts)}
         if puts and await self._store.transact(conditions, puts):
             sealed_closes += new_closes.values()
-        for close in sealed_closes if rollback_count == self._writer.rollback_count else ():
+        for close in sealed_closes if fence_count == self._writer.fence_count else ():
             self._unsealed.pop(close, None)
             close.is_sealed = True
             close.is_due.set()

@@ -66,6 +66,15 @@ class History:
         parsed = parse_request_id(request_id)
         return await retry_on_truncation(lambda: self._find_unclosed_request(parsed))
 
+    async def find_close(self, request_id: str, locator: ParsedRequestId) -> LoggedRequest | None:
+        """Return the request's newest record in the log that its seal names, if any."""
+        query = RequestQuery(request_id, writer_id=locator.writer_id)
+
+        async def search_log() -> LoggedRequest | None:
+            return await self._search_log(await self._read_log_end(locator.writer_id), locator, query)
+
+        return await retry_on_truncation(search_log)
+
     async def find_continued_request(self, request_id: str) -> list[LoggedRequest]:
         """Return the newest record of the request, if it has one, and those of its continuations, in order."""
         prefix = layout.get_continuation_prefix(parse_request_id(request_id).text)
@@ -99,10 +108,9 @@ class History:
 
     async def _find_request(self, request_id: ParsedRequestId) -> LoggedRequest:
         snapshot = await self._read_log_end(request_id.writer_id, Selector(layout.SEAL_PREFIX + request_id.text))
-        if locator := decode_seal(snapshot, request_id.text):
-            query = RequestQuery(request_id.text, writer_id=locator.writer_id)
-            if logged := await self._search_log(await self._read_log_end(locator.writer_id), locator, query):
-                return logged
+        locator = decode_seal(snapshot, request_id.text)
+        if locator and (logged := await self.find_close(request_id.text, locator)):
+            return logged
         if logged := await self._search_log(snapshot, request_id, RequestQuery(request_id.text)):
             return logged
         raise NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")

@@ -14,7 +14,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from shardex.accounting import layout
@@ -76,6 +76,7 @@ MAX_RESOLUTION_COUNT = 700
 MAX_BATCH_CONTINUATION_COUNT = 500  # Each is one more write of the transaction.
 MAX_QUEUED_REQUEST_COUNT = 20_000
 MAX_FUNDING_TASK_COUNT = 2000
+_LOST_SEAL_MESSAGE = "this writer was fenced, so the request's seal must be read again"
 
 
 class CommitUnknownError(UnavailableError):
@@ -120,6 +121,9 @@ class LedgerWriter:
         self.writer_id = compute_writer_id(gateway_id)
         # Receives the checks that an adoption is about to move. An UnavailableError postpones the adoption.
         self.prepare_adoption: AdoptionHook = lambda _: asyncio.sleep(0)
+        # Receives the ID of a sealed request of this log, and returns whether it has deleted that seal.
+        self.delete_seal: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False)
+        self.fence_count = 0  # It rises at each fence or rollback of the store, and at the claim that follows.
         self._store = store
         self._on_adopted = on_adopted
         self._on_fenced = on_fenced
@@ -170,6 +174,7 @@ class LedgerWriter:
         if self._is_fenced:
             await retry_until_available(self._drop_sealed_requests, RETRY_DELAY_S)
         self._is_fenced = False
+        self.fence_count += 1
         self._record_commit()
         self._report_adopted([check for _, check in self._appender.open_checks.entries.values()])
 
@@ -282,6 +287,19 @@ class LedgerWriter:
         writer is fenced. An error other than CommitUnknownError means that it is never written.
         With `is_sent`, the charge is provisional, and that result confirms or reverses it. None orphans it.
         """
+        try:
+            return await self._queue_record(record, reservation, is_sent)
+        except SealedRequestError:
+            fence_count = self.fence_count
+            if record.is_interim or is_sent is not None or not await self.delete_seal(record.request_id):
+                raise
+            if fence_count == self.fence_count:  # Otherwise it may have been sealed again.
+                self._sealed_ids.discard(record.request_id)
+        return await self._queue_record(record, reservation, is_sent)
+
+    async def _queue_record(
+        self, record: RequestRecord, reservation: Reservation | None, is_sent: asyncio.Future[bool | None] | None
+    ) -> int:
         self._require_open()
         self._validate_record(record)
         if self._may_be_sealed(record, reservation):
@@ -303,15 +321,17 @@ class LedgerWriter:
             self._unfunded_queue.append(_QueuedRequest(record, future, is_sent, reservation))
         return await future
 
-    async def commit_close(self, record: RequestRecord, rollback_count: int) -> int:
-        """Like `commit`, for another log's request that this writer has sealed since it had `rollback_count`.
+    async def commit_close(self, record: RequestRecord, fence_count: int) -> int:
+        """Like `commit`, for another log's request that this writer has found sealed since it had `fence_count`.
 
         The account pays from its balance, or borrows. `on_adopted` receives the checks that `record` opens.
-        Return the revision.
+        Return the revision. A fence fails it with UnavailableError, because the seal may then be deleted.
         """
         self._require_open()
         self._validate_record(record, is_close=True)
-        reservation = Reservation(record.account_id, 0, rollback_count, self._expiry_count)
+        if fence_count != self.fence_count or self._is_fenced:
+            raise UnavailableError(_LOST_SEAL_MESSAGE)
+        reservation = Reservation(record.account_id, 0, self.rollback_count, self._expiry_count)
         future: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self._unfunded_queue.append(_QueuedRequest(record, future, reservation=reservation, is_close=True))
         self._wakeup.set()
@@ -542,9 +562,6 @@ class LedgerWriter:
             queued = self._unfunded_queue.popleft()
             if reservation := task.result():
                 self._allowances.release(reservation)
-            if queued.is_close and queued.reservation and queued.reservation.rollback_count != self.rollback_count:
-                queued.complete_commit(UnavailableError("the store may have lost the request's seal"))
-                continue
             if queued.is_sent and not reservation:  # Its answer is not sent, so the account need not borrow for it.
                 message = f"account_id={queued.record.account_id} has spent this request's reservation"
                 queued.complete_commit(InsufficientCreditError(message))
@@ -705,6 +722,10 @@ class LedgerWriter:
         self._unfinished_commit, self._is_fenced, self._fenced_revision = None, True, self._appender.revision
         self._unfunded_queue.extendleft(reversed(self._queue))
         self._queue.clear()
+        self.fence_count += 1
+        for queued in [each for each in self._unfunded_queue if each.is_close]:
+            self._unfunded_queue.remove(queued)
+            queued.complete_commit(UnavailableError(_LOST_SEAL_MESSAGE))
         for queued in self._unfunded_queue:
             if queued.funding_task is not None:
                 queued.funding_task.cancel()
