@@ -4,6 +4,6 @@
 
 **Cause.** Every choice went to the first one's scheduler, and only a streamed one was dispatched again.
 
-**Fix.** A choice whose scheduler is stopping or lost is dispatched again, under its first request ID.
+**Fix.** A choice whose scheduler is stopping or lost, or whose member is convicted, is dispatched again, under its first request ID.
 
-**Test.** `test_choices_of_an_answer_that_is_not_streamed_are_repeated_if_their_scheduler_is_lost` in `tests/api/test_ownership.py`.
+**Test.** `test_choices_of_an_answer_that_is_not_streamed_are_repeated_if_their_scheduler_is_lost` and its neighbour in `tests/api/test_ownership.py`.

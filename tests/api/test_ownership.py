@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from shardex.accounting.closes import Close
 from shardex.accounting.service import create_reader
+from shardex.errors import ConvictedOutputError
 from shardex.gateway.frontend import completions
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.streams import messages
@@ -76,6 +77,14 @@ async def test_choices_of_an_answer_that_is_not_streamed_are_repeated_if_their_s
     (await wait_for_link(first, scheduler))._channel.close()
     choices = (await (await request).json())["choices"]
     assert [(each["finish_reason"], len(each["token_ids"])) for each in choices] == [("length", 2)] * 3
+
+
+async def test_choice_of_a_batch_whose_member_is_convicted_is_repeated(gateways, session):
+    scheduler, first, _ = gateways
+    scheduler.engine.scripts = [[501, 502], [501, ConvictedOutputError("convicted")], [601, 602]]
+    body = COMPLETION | {"stream": False, "n": 2, "max_tokens": 2, "return_token_ids": True}
+    async with post_request(session, first, PATH, body, EventJoiner(is_held=False)) as response:
+        assert [each.get("token_ids") for each in (await response.json())["choices"]] == [[501, 502], [601, 602]]
 
 
 async def test_closed_stream_is_continued_after_its_paid_tokens(exchange, registry, session, closer):

@@ -362,7 +362,8 @@ class CompletionRoutes:
             return await generate_choice(link)
         except UnavailableError as error:
             is_lost = not isinstance(error, StreamFencedError) and (error.is_during_takeover or not link.is_reachable())
-            if response.stream or not (is_lost and batch and batch.is_admitted):
+            is_repeatable = is_lost or isinstance(error, ConvictedOutputError)
+            if response.stream or not (is_repeatable and batch and batch.is_admitted):
                 raise
         if held:
             held.holds.pop(index, None)
