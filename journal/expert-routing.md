@@ -78,7 +78,7 @@ The judge follows any well-formed choice, and then verifies its gap. A gap above
 Following only gaps within 0.01 would convict honest members on steep routers, as the search below shows. Using the whole run's conditioning would let a false choice destabilize later layers and so excuse itself.
 Noisy runs can no longer reveal a tie, so a gross error convicts after 10 runs instead of 32, as it does without experts.
 
-A span's reference run follows only gaps within 0.01, and a wider one is a mismatch. Its noisy runs follow every choice; otherwise a gap of just 0.01 would flip in them, and raise the tolerance.
+If a span's states differ from the replicas' own, its reference run follows only gaps within 0.01, and a wider one is a mismatch. Its noisy runs follow every choice; otherwise a gap of just 0.01 would flip in them, and raise the tolerance.
 
 | Bytes per token, calculated | State | Experts in a last row: before; after | Trace per prompt token |
 |---|---|---|---|
@@ -97,7 +97,7 @@ All 32 jobs with one expert fewer were convicted, and all 3 tied ones.
 `audit verify` converts a version 1 file by the former search, and judges the result. Choices are padded to an odd multiple of 4 bytes, so the sizes that a receipt signs determine the format. Otherwise
 anyone could relabel an honest job's file, and have its choices read as digests. Twelve jobs that de4456cf's library encoded and judged, four of them honest with flips, kept their verdicts.
 
-A running co-op does not convert. A check of a mixture of experts that is open across the upgrade fetches edges of another size, and gets none. That convicts nobody, but counts as missing evidence.
+A running co-op converts [a check that is open across the upgrade](bugs/open-expert-check-across-upgrade.md) too.
 
 ### Directed search
 

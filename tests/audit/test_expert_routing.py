@@ -201,6 +201,21 @@ async def test_span_follows_flips_in_every_block_and_finds_later_garbage(model, 
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (True, False)
 
 
+async def test_false_choices_beside_correct_states_fail_no_span(model):
+    """A check of the job alone passes it too, so its member could otherwise suspend a neighbour at no risk."""
+    blocks, job = [Block(model[0], index, model[1]) for index in range(2)], create_job(model, 0)
+
+    async def replay(block_index, job, *options):
+        return replay_job(blocks[block_index], job, *options)
+
+    last_job = replace(job, payload=blocks[0].replay([job])[0])
+    ((states, choices),) = blocks[1]._run_jobs([last_job])
+    edge = encode_edge(blocks[1], last_job, states, bytes(len(choices)))
+    verdict = await judge_span_states(replay, model[0], range(2), job, edge)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
+    assert judge_edge(blocks[1], last_job, edge) == (False, False)
+
+
 @pytest.mark.parametrize("block_index", [1, 3], ids=["resumed", "last"])
 def test_prompt_with_many_ties_is_decided(model, block_index):
     block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)

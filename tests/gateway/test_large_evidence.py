@@ -148,7 +148,7 @@ async def test_large_edge_reaches_a_replica_without_being_loaded(connect_gateway
     spool.append_parts([(b"ticket", 1, tensor[:-1] + bytes([tensor[-1] ^ is_altered]))])
     EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool, {})
     receipt = Receipt(b"ticket", "", 1, "member", 1, 1, Sampling(), *[compute_digest(tensor, b"salt")] * 2, b"salt")
-    model = SimpleNamespace(layout=SimpleNamespace(get_edge_size_bytes=lambda *_: len(tensor)))
+    model = SimpleNamespace(layout=SimpleNamespace(get_edge_size_bytes=lambda *_: len(tensor), has_experts=False))
     directory = SimpleNamespace(get_member=lambda _: SimpleNamespace(connection=to_member, call=to_member.call))
     route = RouteEvidence(directory, Relay(mock.Mock(), mock.Mock(), directory, "gateway", spool), model, [receipt])
     replica.on_request(JudgeJobs, judge_jobs := mock.AsyncMock(return_value=[]), Role.GATEWAY)

@@ -59,21 +59,6 @@ async def judge_span_states(
         start_layer = manifest.blocks[block_indices.start].start_layer
         return read_edge_claim(layout, job, edge, len(edge) - size_bytes, start_layer)
 
-    if layout.routing_size_bytes and output_size_bytes == size_bytes:
-        routing = await asyncio.to_thread(read_claim, output)
-    job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
-    last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
-    if not last_job.payload or not len(replayed):
-        is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
-        return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
-    if output_size_bytes != size_bytes:
-        return Verdict(True, False, math.inf, f"the output has {output_size_bytes} bytes; expected {size_bytes}")
-    tiles = iterate_tiles(replayed, layout.output_row_size_bytes, row_count, layout.hidden_size)
-    if not await asyncio.to_thread(all, (np.isfinite(layout.read_output_states(tile)).all() for tile in tiles)):
-        return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
-    if routing and not routing.is_repeated_by(await asyncio.to_thread(read_claim, replayed)):
-        return Verdict(True, False, math.inf, f"the claimed experts have a gap above {MAX_TIE_GAP}")
-
     async def compute_scores(content: bytes, rounded_count: int = 0) -> Array:
         if not content:  # Noise made an inner edge inadmissible.
             return np.full(row_count, np.inf)
@@ -88,7 +73,23 @@ async def judge_span_states(
         return await asyncio.to_thread(lambda: np.concatenate(list(tile_scores)))
 
     floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)
-    scores = await compute_scores(output, rounded_count=2 * layout.is_output_rounded)
+    job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
+    while True:  # As for a single job, the claimed experts matter only if the replicas' own give other states.
+        last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
+        if not last_job.payload or not len(replayed):
+            is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
+            return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
+        if output_size_bytes != size_bytes:
+            return Verdict(True, False, math.inf, f"the output has {output_size_bytes} bytes; expected {size_bytes}")
+        tiles = iterate_tiles(replayed, layout.output_row_size_bytes, row_count, layout.hidden_size)
+        if not await asyncio.to_thread(all, (np.isfinite(layout.read_output_states(tile)).all() for tile in tiles)):
+            return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
+        if routing and not routing.is_repeated_by(await asyncio.to_thread(read_claim, replayed)):
+            return Verdict(True, False, math.inf, f"the claimed experts have a gap above {MAX_TIE_GAP}")
+        scores = await compute_scores(output, rounded_count=2 * layout.is_output_rounded)
+        if routing or not layout.routing_size_bytes or scores.max(initial=0) <= floor:
+            break
+        routing = await asyncio.to_thread(read_claim, output)
     tolerances = np.full(len(scores), floor)
     for noisy_run_index in range(SPAN_NOISY_RUN_COUNT):
         if not find_outliers(scores, tolerances).any():

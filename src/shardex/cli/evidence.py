@@ -1,5 +1,6 @@
 """`shardex audit verify`."""
 
+import functools
 import tempfile
 from pathlib import Path
 from typing import Annotated
@@ -8,7 +9,7 @@ import typer
 
 from shardex.audit.evidence import decode_evidence_file, verify_evidence
 from shardex.audit.judge import judge_jobs
-from shardex.audit.routing_digests import convert_digests
+from shardex.audit.routing_digests import judge_any_format
 from shardex.audit.verdict import Verdict
 from shardex.cli.options import JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node
@@ -57,10 +58,9 @@ def run_verify(
         block = _read_block(resolve_model_directory(model), manifest.content, receipt.block_index)
     else:
         block = _find_local_block(manifest.content, receipt.block_index)
-    claim = convert_digests(block, evidence.create_job_input(), evidence.output, receipt.token_count)
-    (verdict,) = judge_jobs(
-        block, [claim], has_exact_tokens=bool(receipt.salt), allows_alignment=file.format_version > 1
-    )
+    is_version_1, claim = file.format_version == 1, (evidence.create_job_input(), evidence.output)
+    judge_claims = functools.partial(judge_jobs, has_exact_tokens=bool(receipt.salt), allows_alignment=not is_version_1)
+    verdict = judge_any_format(block, receipt, claim, judge_claims, is_conviction_final=is_version_1)
     _print_result(manifest, evidence.signed_receipt, verdict, is_json)
     if not verdict.is_mismatch:
         raise VerificationError(f"{evidence_path} does not prove a wrong output: score={verdict.score:.3g}")

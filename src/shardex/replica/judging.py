@@ -3,12 +3,14 @@
 import asyncio
 import functools
 import logging
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digests
 from shardex.audit.judge import BIAS_SIGNS, estimate_check_memory_bytes, judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
+from shardex.audit.routing_digests import find_digest_edges, judge_any_format
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import (
     GetBacklog,
@@ -22,8 +24,9 @@ from shardex.chain.checks import (
 )
 from shardex.chain.layout import BlockKey
 from shardex.errors import InvalidInputError, LeaseExpiredError, OverloadedError, TooLargeError, UnauthorizedError
-from shardex.ledger.receipt import compute_digest, verify_receipt
+from shardex.ledger.receipt import Receipt, compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 from shardex.model.job_layout import BlockLayout
 from shardex.node.evidence import convict_with_evidence
@@ -135,6 +138,13 @@ class Judge:
         verdict: Verdict = (await self._queue.judge_claims([claim]))[0]
         return verdict
 
+    def _judge_digest_jobs(
+        self, receipt: Receipt, block: Block, claims: Sequence[tuple[JobInput, bytes]]
+    ) -> list[Verdict]:
+        """Judge a job that ran before an upgrade from evidence format version 1. `claims` has only that job."""
+        judge_claims = functools.partial(judge_jobs, on_suspicion=lambda _: self._suspect_job(claims[0][0]))
+        return [judge_any_format(block, receipt, claims[0], judge_claims)]
+
     def _suspect_job(self, job: JobInput) -> None:
         self._suspected_job_ids.add(id(job))
 
@@ -172,6 +182,8 @@ class Judge:
         manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
         key, job = compute_claim_key(receipt), evidence.create_job_input()
         compute_verdicts = self._judge_extensions if request.has_reused_prefix else self._judge_jobs
+        if find_digest_edges(manifest.content, receipt, receipt.block_index + 1, evidence.input, evidence.output):
+            compute_verdicts = functools.partial(self._judge_digest_jobs, receipt)
         return Claim(
             key, manifest, receipt.block_index, job, evidence.output, compute_verdicts, request.age_s, request.is_urgent
         )

@@ -86,7 +86,12 @@ class Checker:
         if len(input_edge) + len(output_edge) > _MAX_UNSIGNED_SIZE_BYTES:
             signed = await request_signature(self._relay, route.members[index], route.receipts[index], self._identity)
         evidence = Evidence(signed, input_edge, output_edge)
-        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
+        # A screener cannot read the edges of evidence format version 1, which have other sizes.
+        if (
+            disposition == Disposition.SCREEN
+            and all(len(edges[each]) == route.get_edge_size_bytes(each) for each in (index, index + 1))
+            and is_admissible(model.manifest.content, index, input_edge)
+        ):
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(
                 self._relay, self._screeners, self._epochs, model, evidence, route_ids, self._temporary_directory

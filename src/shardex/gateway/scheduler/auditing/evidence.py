@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Iterable
 from pathlib import Path
 
+from shardex.audit.routing_digests import DigestEdge
 from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.scheduler.auditing.relay import (
@@ -34,6 +35,14 @@ def compute_overdue_delay_s(size_bytes: int) -> float:
 
 def compute_hedge_delay_s(size_bytes: int) -> float:
     return _HEDGE_DELAY_S + size_bytes / HEDGE_BYTES_PER_S
+
+
+def list_adopted_edge_sizes_bytes(model: Model, receipt: Receipt, edge_index: int) -> list[int]:
+    """An adopted job may precede an upgrade from evidence format version 1. Only its digest shows which size it has."""
+    sizes_bytes = [model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)]
+    if model.layout.has_experts:
+        sizes_bytes.append(DigestEdge(model.manifest.content, receipt, edge_index).size_bytes)
+    return list(dict.fromkeys(sizes_bytes))
 
 
 async def _wait_for_edge(fetches: list[asyncio.Task[Edge | None]], timeout_s: float | None) -> Edge | None:
@@ -118,8 +127,17 @@ class RouteEvidence:
         return None
 
     async def _load_saved_edge(self, edge_index: int) -> Edge | None:
-        ticket_id, size_bytes = next(iter(self.receipts.values())).ticket_id, self.get_edge_size_bytes(edge_index)
-        return await self._verify_edge(edge_index, await self.relay.fetch_saved_edge(ticket_id, edge_index, size_bytes))
+        ticket_id = next(iter(self.receipts.values())).ticket_id
+        for size_bytes in self._list_edge_sizes_bytes(edge_index):
+            copy = await self.relay.fetch_saved_edge(ticket_id, edge_index, size_bytes)
+            if edge := await self._verify_edge(edge_index, copy):
+                return edge
+        return None
+
+    def _list_edge_sizes_bytes(self, edge_index: int) -> list[int]:
+        if self._read_edge:
+            return [self.get_edge_size_bytes(edge_index)]
+        return list_adopted_edge_sizes_bytes(self.model, next(iter(self.receipts.values())), edge_index)
 
     async def _fetch_edge(self, block_index: int, edge_index: int, temporary_directory: Path) -> Edge | None:
         async def fetch_part(size_bytes: int, offset_bytes: int) -> bytes:
@@ -127,18 +145,21 @@ class RouteEvidence:
             timeout_s = compute_fetch_timeout_s(size_bytes)
             return await self.relay.call_member(self.members[block_index], request, timeout_s, size_bytes)
 
-        edge = None
-        try:
-            edge = await collect_edge(fetch_part, self.get_edge_size_bytes(edge_index), temporary_directory)
-        except BetweenSchedulersError:
-            raise
-        except UnavailableError:
-            self.unresponsive_indices.add(block_index)
-            return None
-        except ShardexError:
-            pass
-        self.unresponsive_indices.discard(block_index)
-        return await self._verify_edge(edge_index, edge)
+        for edge_size_bytes in self._list_edge_sizes_bytes(edge_index):
+            copy = None
+            try:
+                copy = await collect_edge(fetch_part, edge_size_bytes, temporary_directory)
+            except BetweenSchedulersError:
+                raise
+            except UnavailableError:
+                self.unresponsive_indices.add(block_index)
+                return None
+            except ShardexError:
+                pass
+            self.unresponsive_indices.discard(block_index)
+            if edge := await self._verify_edge(edge_index, copy):
+                return edge
+        return None
 
     async def _verify_edge(self, edge_index: int, edge: Edge | None) -> Edge | None:
         if edge is None:

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from shardex.audit.evidence import Evidence
 from shardex.audit.routing import RoutingClaim
+from shardex.audit.routing_digests import DigestEdge, find_digest_edges, has_both_formats, select_verdict
 from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import (
@@ -58,7 +59,7 @@ from shardex.registry.registry import Registry
 from shardex.registry.replicas import has_declined, list_holders, rank_replicas
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.file_buffer import cast_to_field
+from shardex.transport.file_buffer import FileBuffer, cast_to_field
 from shardex.transport.messages import Request
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
@@ -140,9 +141,32 @@ class Judges:
         self, model: Model, receipts: Sequence[Receipt], input: bytes, output: bytes, age_s: float = 0.0
     ) -> Verdict:
         """Judge consecutive blocks by their outer edges, whose digests the caller has verified. Convict nobody."""
+        manifest, receipt, stop_index = model.manifest.content, receipts[0], receipts[-1].block_index + 1
+        job, mismatch = JobInput(input, receipt.prompt_token_count, receipt.sampling, receipt.prefix_commitment), None
+        judge_edges = functools.partial(self._judge_span_edges, model, receipts, get_monotonic_s() - age_s)
+        layouts = find_digest_edges(manifest, receipt, stop_index, input, output)
+        if not layouts or layouts[0].has_forged_prefix(job):
+            return await judge_edges(job, output)
+        if has_both_formats(manifest, receipt, stop_index, output):
+            mismatch = await judge_edges(job, output)
+            if not mismatch.is_mismatch:
+                return mismatch
+        job = replace(
+            job, payload=await asyncio.to_thread(self._convert_edge, layouts[0], input), prefix_commitment=b""
+        )
+        converted = await judge_edges(job, await asyncio.to_thread(self._convert_edge, layouts[1], output))
+        return select_verdict(mismatch, converted, are_choices_known=False)
+
+    def _convert_edge(self, layout: DigestEdge, edge: bytes) -> bytes:
+        buffer = FileBuffer(self._temporary_directory)
+        for rows in layout.convert_rows(edge):
+            buffer.append_bytes(rows)
+        return buffer[:] if isinstance(edge, bytes) else cast_to_field(buffer)
+
+    async def _judge_span_edges(
+        self, model: Model, receipts: Sequence[Receipt], opened_at_s: float, job: JobInput, output: bytes
+    ) -> Verdict:
         block_indices = range(receipts[0].block_index, receipts[-1].block_index + 1)
-        job = JobInput(input, receipts[0].prompt_token_count, receipts[0].sampling, receipts[0].prefix_commitment)
-        opened_at_s = get_monotonic_s() - age_s
         replay = functools.partial(self._replay_block, model, opened_at_s)
         verdict = await judge_span_states(replay, model.manifest.content, block_indices, job, output)
         if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:

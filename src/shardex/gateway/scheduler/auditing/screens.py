@@ -23,6 +23,7 @@ from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, BlockKey
 from shardex.errors import NoRouteError, ProtocolError, ShardexError, TooLargeError, UnavailableError
 from shardex.gateway.epochs import Epochs
+from shardex.gateway.scheduler.auditing.evidence import list_adopted_edge_sizes_bytes
 from shardex.gateway.scheduler.auditing.locations import MemberLocations
 from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError, Relay
 from shardex.gateway.scheduler.committed import Model
@@ -152,9 +153,11 @@ async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Ev
     receipt = signed.receipt
 
     async def fetch_edge(edge_index: int, digest: bytes) -> bytes:
-        size_bytes = model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
-        edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, size_bytes)
-        return cast_to_field(edge) if edge and await compute_edge_digest(edge, receipt.salt) == digest else b""
+        for size_bytes in list_adopted_edge_sizes_bytes(model, receipt, edge_index):
+            edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, size_bytes)
+            if edge and await compute_edge_digest(edge, receipt.salt) == digest:
+                return cast_to_field(edge)
+        return b""
 
     if not (input_edge := await fetch_edge(receipt.block_index, receipt.input_digest)):
         return None
