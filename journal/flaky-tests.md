@@ -16,6 +16,7 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Write read with its revision, on etcd | 1 CI run | The leader writes the store's ID after etcd first answers: up to 0.1 s later in 2 of 3 starts. That write followed the first test's last one. The product is right, because a read may be newer than a write. | The shared cluster waits for the ID. Its other writes are those of a full quota and of `reset-membership`, and no test with its own cluster needs a constant revision before the ID. |
 | Name moves without a failed request | 1 CI run | [A product bug](bugs/republished-name-is-not-found.md). | The product. |
 | Waiting choice without a route | 1 error in a fixture, then 0 of 6 | Unknown; the output was not kept. The harness released an ephemeral port before its gateway bound it, which any connection could take. | The API harness reserves the port. |
+| Proxy's attempts during an outage of 140 s | Up to 161 attempts in 100 seeds, against a limit of 160 | The retry delays have unseeded jitter: the mean is 146, and the standard deviation 6.5. | It seeds the jitter, and its limits are no higher. |
 | Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It commits a delayed record before that request's next one. |
 
 On two cores of a busy machine, with three test processes, `test_outages_of_chain_neighbours_cost_no_credit` failed because only 388 of 778 requests completed; the others

@@ -471,3 +471,20 @@ Up to four co-ops shared 6 cores with other programs, so the machine's load was 
 
 **Changed checks.** `takeovers` gave a stopping gateway 45 s to exit, but the gateway must finish streams that took longer on those cores, and a first run ended there. The 45 s now start when those streams have ended.
 `resumptions` first allowed no failure, but its faults can leave both schedulers without a holder. It now excuses a 503 if both lacked one during the request. It was not run against a deliberately broken build.
+
+## Tightened checks, and CI
+
+A review found checkers that had been relaxed or left stale. `interface` had expected 400 for a generous `max_tokens` since reservations came in steps, and nothing ran it. `make test` now runs
+`interface`, `malformed-http` and `slow-clients`, in about 2 minutes of one worker. The other scenarios depend on chance or on idle cores. So do the two bursts of `interface`, which are now `bursts`: on a busy machine, one request got 429.
+
+| Check | Was | Is |
+|---|---|---|
+| `"jobs": null` | Passed for any client that reconnected | Also needs an outage of the request's scheduler, or of the store |
+| A disconnect in a woken gateway's backlog | Bounded by `max_tokens` | Bounded by the tokens in the client's buffers, and the usual 64 |
+| A 503 in `resumptions` | Excused by gaps at any time of the request | It must name a missing holder, and both gaps must be in its last 10 s. That found [a bug](bugs/stale-refusal-fails-long-request.md). |
+| The requester's spending in `cheater_trial` | Any amount up to a convicted member's settled credit | Exactly that of its settled jobs in answers. With `sleeper=1,3200`, 27,686 credit had settled, and the difference was 0. |
+| The resuming client | Gave up after 25 s | Follows docs/api.md: 150 s while it is refused. A non-streamed request's 25 s start at its first failure. |
+| An exhausted account's `length` | Only after 512 tokens | **Weaker:** also earlier, if it lost its scheduler, as docs/protocol.md says |
+| A stopping gateway's exit in `takeovers` | 45 s after its streams end | Unchanged. A gateway drains by design, and those streams must complete. |
+
+`compound-faults` with seed 1 passed 54 of 57 checks at d641355d. It found [a bug](bugs/hold-ages-in-store-stall.md) and the stale rows on the client and on `length`, and only 4 closes were drawn. At b3484711 it passed all 57.
