@@ -10,5 +10,6 @@ Their scheduler had lost a block's last holder, and the other had been complete 
 **Cost.** A request that no scheduler can finish is computed up to four times instead of twice.
 
 **Remainder.** The time does not restart after the loss of a scheduler, so a long non-streamed request still fails with its second one.
+The front end cannot tell such a try from one that only waited during a takeover, whose refusal would then take four times as long. `test_long_buffered_request_outlives_two_schedulers` is its expected failure.
 
 **Test.** `test_long_try_makes_earlier_refusals_stale_a_bounded_number_of_times` in `tests/api/test_dispatch.py`, which failed before the fix.

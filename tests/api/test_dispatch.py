@@ -202,6 +202,15 @@ async def test_long_try_makes_earlier_refusals_stale_a_bounded_number_of_times(m
     assert sum(len(each.engine.requests) for each in schedulers) == 4
 
 
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="stale-refusal-fails-long-request")
+async def test_long_buffered_request_outlives_two_schedulers(monkeypatch, schedulers):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 1)
+    scripts = [[400, UnavailableError("the partition has moved")] for _ in range(2)]
+    for each in schedulers:
+        each.engine.scripts, each.engine.step_duration_s, each.engine.is_moving = scripts, 0.55, True
+    await send_request(schedulers[0])
+
+
 async def test_heartbeat_reports_the_share_of_refused_requests(gateway, remote, packed_model):
     remote.engine.scripts = [[UnavailableError("no chain")]]
     with pytest.raises(ApiError, match="HTTP 503"):
