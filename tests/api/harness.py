@@ -88,6 +88,9 @@ class ScriptedEngine:
     def is_servable(self, manifest_id: str) -> bool:
         return self.has_chain
 
+    def is_generating(self, _: object) -> bool:
+        return False
+
     def is_changing_owner(self, _: object) -> bool:
         return self.is_moving
 

@@ -10,7 +10,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterator
 
 from shardex.accounting.closes import Closes
 from shardex.accounting.history import History
@@ -40,6 +40,7 @@ from shardex.gateway.scheduler.outcomes import OutcomeTracker
 from shardex.gateway.scheduler.pricing import compute_max_credit
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
+from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.billing import Billing, require_balance
 from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.closer import Closer
@@ -124,9 +125,15 @@ class Engine:
         manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
-    def has_available_chain(self, manifest: VerifiedManifest) -> bool:
-        """Return whether every block has a member that answers, and has room in its audit window."""
-        return not self._router.has_unavailable_block(manifest.manifest_id, len(manifest.content.blocks))
+    def is_generating(self, manifest_id: str) -> bool:
+        """Return whether a running request of the model produces tokens."""
+        return any(each.committed_count for each in self._list_running_attempts(manifest_id))
+
+    def _list_running_attempts(self, manifest_id: str | None) -> Iterator[Attempt]:
+        """Yield those of `manifest_id`, or of all models if it is None."""
+        for attempt in self.chains.attempts.values():
+            if manifest_id in (None, attempt.ticket.manifest_id) and not (attempt.ended.done() or attempt.is_paused):
+                yield attempt
 
     def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, token_count: int) -> None:
         self.chains.growth.require_capacity(self._get_model(manifest), prompt_token_count, token_count)
@@ -207,18 +214,24 @@ class Engine:
             if generation.token_ids and not request.continuation:
                 self.outcomes.record_success(manifest.manifest_id)
             return
-        needs_larger_member = isinstance(error, NoRouteError) and self.has_available_chain(manifest)
-        if isinstance(error, _REQUEST_ERRORS) or request.is_fully_verified or request.selector or needs_larger_member:
+        if isinstance(error, _REQUEST_ERRORS) or request.is_fully_verified or request.selector:
             return
         if self.is_changing_owner(manifest) or not self.is_servable(manifest.manifest_id):
             return
-        for attempt in self.chains.attempts.values():
-            if not (attempt.ended.done() or attempt.is_paused):
-                is_same_model = attempt.ticket.manifest_id == manifest.manifest_id
-                is_overload = isinstance(error, OverloadedError) and (is_same_model or not is_admitted)
-                if is_overload or (is_same_model and attempt.committed_count):
-                    return
-        self.outcomes.record_failure(manifest.manifest_id, get_monotonic_s())
+        manifest_id, is_refused = manifest.manifest_id, isinstance(error, OverloadedError)
+        if is_refused and any(self._list_running_attempts(manifest_id if is_admitted else None)):
+            return
+        if self.is_generating(manifest_id):
+            return
+        has_chain = not self._router.has_unavailable_block(manifest_id, len(manifest.content.blocks))
+        if has_chain and (isinstance(error, NoRouteError) or (is_refused and self._lacks_large_member(request))):
+            return
+        self.outcomes.record_failure(manifest_id, get_monotonic_s(), has_chain)
+
+    def _lacks_large_member(self, request: GenerationRequest) -> bool:
+        layout = self._get_model(request.manifest).layout
+        sizes = layout.list_job_sizes(request.reserved_position_count, len(request.prompt_token_ids))
+        return not self._router.has_route(request.manifest.manifest_id, sizes)
 
     def abort_requests(self, error: UnavailableError) -> None:
         self._stop_error = error

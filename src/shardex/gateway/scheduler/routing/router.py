@@ -122,6 +122,14 @@ class Router:
         loaders = self._directory.loaders
         return not all(any(map(self._is_available, loaders[manifest_id, index])) for index in range(block_count))
 
+    def has_route(self, manifest_id: str, sizes: Sequence[JobSize]) -> bool:
+        """Return whether each block has an available member that could hold its job of `sizes`."""
+        loaders = self._directory.loaders
+        return all(
+            any(self._is_available(each) and size.is_within(each.max_job_size) for each in loaders[manifest_id, index])
+            for index, size in enumerate(sizes)
+        )
+
     def has_alternative(self, key: BlockKey, route_members: Sequence[MemberState]) -> bool:
         loaders = self._directory.loaders[key]
         return any(self._is_available(member) and member not in route_members for member in loaders)

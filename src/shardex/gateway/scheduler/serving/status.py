@@ -15,7 +15,6 @@ from shardex.registry.replicas import list_holders
 from shardex.tasks import run_periodically
 
 REPORT_INTERVAL_S = 0.5
-MOVE_AFTER_S = 15.0  # By then placement knows of a member that fails its jobs, which a move would make it forget.
 
 
 class SchedulerStatus:
@@ -35,7 +34,9 @@ class SchedulerStatus:
         return self._engine.auditor.replica_prober.has_any_responded
 
     def is_failing(self, manifest_id: str) -> bool:
-        return self._engine.outcomes.is_failing(manifest_id, get_monotonic_s())
+        return self._engine.outcomes.is_failing(manifest_id, get_monotonic_s()) and not self._engine.is_generating(
+            manifest_id
+        )
 
     def is_servable(self, manifest_id: str) -> bool:
         return self._engine.is_servable(manifest_id)
@@ -101,10 +102,7 @@ class SchedulerStatus:
             key = manifest.manifest_id
             if self.is_failing(key) or not self.is_servable(key) or self.is_blocked(manifest, needs_selection=False):
                 unservable_ids.add(key)
-            # Without an available chain, the next scheduler would wait for the same members and checks.
-            if engine.outcomes.is_failing(key, get_monotonic_s(), MOVE_AFTER_S) and engine.has_available_chain(
-                manifest
-            ):
+            if self.is_failing(key) and engine.outcomes.should_relinquish(key, get_monotonic_s()):
                 relinquished_ids.add(key)
         record = FailureRecord(frozenset(unservable_ids), frozenset(relinquished_ids))
         if record != registry.failures.rows.get(node_id, FailureRecord()):
