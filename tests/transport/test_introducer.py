@@ -1,12 +1,13 @@
 """A service passes on only addresses that it has observed. The calls come from scripted connections."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
 import pytest
 
-from shardex.errors import NotFoundError, UnauthorizedError
+from shardex.errors import NotFoundError, UnauthorizedError, UnavailableError
 from shardex.transport import observation
 from shardex.transport.introducer import Introducer
 from shardex.transport.messages import NodeAddress
@@ -19,6 +20,7 @@ from shardex.transport.traversal_messages import (
     WithdrawRoute,
 )
 from shardex.trust.identity import Role
+from tests.virtual_time import run_in_virtual_time
 
 FIRST, SECOND, PRIVATE = "198.51.100.1", "198.51.100.2", "192.168.0.2"
 FIRST_IPV6, SECOND_IPV6 = "2001:db8::1", "2001:db8::2"
@@ -28,7 +30,15 @@ class Service:
     def __init__(self):
         self._handlers, self._observer = {}, Observer()
         on_request = lambda request_type, handler, *_: self._handlers.update({request_type: handler})  # noqa: E731
-        self.introducer = Introducer(SimpleNamespace(observer=self._observer, on_request=on_request))
+        self.dialled_ports = []
+        endpoint = SimpleNamespace(observer=self._observer, on_request=on_request, create_sibling=lambda: self)
+        self.introducer = Introducer(endpoint)
+
+    async def connect(self, host, port, *_):
+        self.dialled_ports.append(port)
+        if port != 8410:
+            raise UnavailableError("another machine has the port")
+        return mock.Mock()
 
     def observe(self, host, port=5000):
         return msgspec.json.decode(self._observer.create_answer(host, port), type=Observation)
@@ -37,10 +47,11 @@ class Service:
         return await self._handlers[type(request)](connection, request)
 
     async def add_member(self, name, kind, *hosts):
-        connection = mock.Mock(peer_id=name, peer_role=Role.MEMBER, peer_host=hosts[0])
+        connection = mock.Mock(peer_id=name, peer_role=Role.MEMBER, peer_host=hosts[0], is_closed=False)
         connection.call = mock.AsyncMock(return_value=self.observe(hosts[0], 6000))
         for host in hosts:
             await self.call(connection, ReportRoute(self.observe(host), kind != "random", 8410 * (kind == "public")))
+        await asyncio.sleep(0)
         return connection
 
     def find_way(self, first, second):
@@ -77,6 +88,25 @@ async def test_way_between_two_members(service, first, second, expected_way):
 async def test_advertised_port_is_not_used_until_it_has_been_dialled(service):
     first, second = await service.add_member("a", "random", FIRST), await service.add_member("b", "random", SECOND)
     assert service.introducer.find_way(first, None, second, NodeAddress("b", SECOND, 8410)) is None
+
+
+@pytest.mark.parametrize("has_route", [False, True])
+@pytest.mark.parametrize("port", [8410, 9000])
+@run_in_virtual_time
+async def test_public_port_is_passed_on_only_if_the_service_reached_the_member_there(has_route, port):
+    service, address = Service(), NodeAddress("b", SECOND, port)
+    first = await service.add_member("a", "random", FIRST)
+    second = mock.Mock(peer_id="b", peer_role=Role.MEMBER, peer_host=SECOND, is_closed=False)
+    if has_route:
+        await service.call(second, ReportRoute(service.observe(SECOND), False, port))
+    ways = []
+    for _ in range(600):
+        ways.append(service.introducer.find_way(first, None, second, address))
+        await asyncio.sleep(1)
+    assert ways == [None, *[address if port == 8410 else None] * 599]
+    assert len(service.dialled_ports) <= (1 if port == 8410 else 10)
+    second.is_closed = True
+    await asyncio.sleep(300)
 
 
 async def test_lost_ip_version_is_not_used(service):

@@ -6,7 +6,8 @@
 | A rendezvous | Both are traversable on one IP version. |
 | None | Otherwise. A gateway then relays their edge, and a tracker names other holders. |
 
-All state is tied to connections. A node that has reported no route is dialled at its advertised port.
+All state is tied to connections. A node that has reported no route is dialled at its advertised port. Other machines
+may share a public host, so its port is passed on only once this service has reached the node there.
 """
 
 import asyncio
@@ -15,8 +16,9 @@ import dataclasses
 import os
 from typing import Literal, NamedTuple
 
-from shardex.errors import NotFoundError, OverloadedError, UnauthorizedError, UnavailableError
-from shardex.transport.addresses import get_ip_version, may_dial
+from shardex.errors import NotFoundError, OverloadedError, ShardexError, UnauthorizedError, UnavailableError
+from shardex.tasks import start_task
+from shardex.transport.addresses import Scope, get_ip_version, get_scope, may_dial
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -37,6 +39,8 @@ from shardex.trust.identity import SERVICE_ROLES, Role
 
 OFFER_TIMEOUT_S = OBSERVATION_TIMEOUT_S + 1
 MAX_VERIFICATION_COUNT = 2  # At once on one connection: one per IP version.
+MIN_REDIAL_DELAY_S = 2.0  # It doubles with each failed verification.
+MAX_REDIAL_DELAY_S = 300.0
 _UNTRUSTED_ROLES = (Role.MEMBER, Role.PUBLISHER)
 _TRAVERSAL_VERSIONS: tuple[Literal[4, 6], ...] = (6, 4)  # IPv6 has no translation that could defeat it.
 
@@ -52,11 +56,13 @@ class _Client:
     token: bytes
     routes: dict[int, _Route] = dataclasses.field(default_factory=dict)  # By IP version.
     verification_count: int = 0
+    verified_addresses: dict[int, NodeAddress] = dataclasses.field(default_factory=dict)  # By IP version.
+    pending_addresses: dict[int, NodeAddress] = dataclasses.field(default_factory=dict)  # Likewise; each has a task.
 
 
 class Introducer:
     def __init__(self, endpoint: Endpoint) -> None:
-        self.revision = 0  # Increases whenever a node reports a different route.
+        self.revision = 0  # Increases whenever a node reports a different route, or its address is verified.
         self._endpoint = endpoint
         self._clients: dict[Connection, _Client] = {}
         self._connections: dict[bytes, Connection] = {}  # By token.
@@ -89,9 +95,47 @@ class Introducer:
             addresses = [NodeAddress(target.peer_id, route.host, route.listen_port) for route in listening]
         versions = self._get_routes(dialler)
         for each in addresses:
-            if may_dial(dialler.peer_host, each.host) and (not versions or get_ip_version(each.host) in versions):
+            has_version = not versions or get_ip_version(each.host) in versions
+            if may_dial(dialler.peer_host, each.host) and has_version and self._check_address(target, each):
                 return each
         return None
+
+    def _check_address(self, target: Connection, address: NodeAddress) -> bool:
+        """Return whether `address` may be passed on. Otherwise, verify it in the background."""
+        if get_scope(address.host) != Scope.PUBLIC:
+            return True
+        if target.is_closed:
+            return False
+        client, ip_version = self._get_client(target), get_ip_version(address.host)
+        if client.verified_addresses.get(ip_version) == address:
+            return True
+        if ip_version not in client.pending_addresses:
+            start_task(self._verify_pending_address(target, client, ip_version))
+        client.pending_addresses[ip_version] = address
+        return False
+
+    async def _verify_pending_address(self, target: Connection, client: _Client, ip_version: int) -> None:
+        delay_s = MIN_REDIAL_DELAY_S
+        while not target.is_closed and client.verified_addresses.get(ip_version) != (
+            address := client.pending_addresses[ip_version]
+        ):
+            try:
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    (await self._dial_node(address)).close()
+                self._record_verification(client, address)
+            except (OSError, ShardexError):
+                await asyncio.sleep(delay_s)
+                delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
+        del client.pending_addresses[ip_version]
+
+    async def _dial_node(self, address: NodeAddress) -> Connection:
+        """On this service's own endpoint, the connection would count as the member's."""
+        return await self._endpoint.create_sibling().connect(address.host, address.port, None, address.node_id)
+
+    def _record_verification(self, client: _Client, address: NodeAddress) -> None:
+        ip_version = get_ip_version(address.host)
+        self.revision += client.verified_addresses.get(ip_version) != address
+        client.verified_addresses[ip_version] = address
 
     def _find_introduction(self, dialler: Connection, target: Connection) -> Introduction | None:
         dialler_routes, target_routes = self._get_routes(dialler), self._get_routes(target)
@@ -129,19 +173,21 @@ class Introducer:
         routes, ip_version = self._get_client(connection).routes, get_ip_version(route.host)
         self.revision += routes.get(ip_version) != route
         routes[ip_version] = route
+        if route.listen_port:
+            self._check_address(connection, NodeAddress(connection.peer_id, route.host, route.listen_port))
 
     async def _verify_ports(self, connection: Connection, request: VerifyPorts) -> None:
         self._endpoint.observer.verify_observation(request.observation)
         host, client = request.observation.host, self._get_client(connection)
         if client.verification_count >= MAX_VERIFICATION_COUNT:
             raise OverloadedError(f"more than {MAX_VERIFICATION_COUNT} verifications at once")
-        # On this service's own endpoint, the connection would count as the member's.
-        prober = self._endpoint.create_sibling()
+        address = NodeAddress(connection.peer_id, host, request.listen_port)
         client.verification_count += 1
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                with contextlib.closing(await prober.connect(host, request.listen_port, None, connection.peer_id)):
+                with contextlib.closing(await self._dial_node(address)):
                     (await connect_socket(host, request.swarm_port)).close()
+            self._record_verification(client, address)
         except (OSError, UnavailableError):  # The cause would tell the caller which ports of a shared host are open.
             raise NotFoundError(f"the node is not reachable at host={host}") from None
         finally:
