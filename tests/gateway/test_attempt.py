@@ -14,7 +14,7 @@ from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import OverloadedError
 from shardex.gateway.scheduler.routing.failures import FAILURE_MEMORY_S, FailureHistory
-from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt
 from shardex.ledger.receipt import compute_digest
@@ -34,6 +34,7 @@ class Chain:
         for index, member in enumerate(self.members):
             member.session_key, member.connection = bytes([index]) * 32, mock.Mock()
             member.witnessed_until_s = math.inf if index == witnessed_index else 0
+            member.witnessed_job_count = WITNESSED_JOB_COUNT * (index == witnessed_index)
         member_ids = [member.member_id for member in self.members]
         relayed_edges = [True, *[is_relayed] * 3, True]
         ticket = Ticket(TICKET_ID, model.manifest.manifest_id, 3, 5, Sampling(), member_ids, [1] * 4, relayed_edges)
@@ -104,6 +105,15 @@ async def test_gateway_keeps_both_edges_of_a_witnessed_member(create_chain):
     chain.run_step()
     copies = [await chain.attempt.get_committed().read_edge(index) for index in (1, 2, 3)]
     assert copies == [chain.edges[1], chain.edges[2], None]
+
+
+async def test_only_a_job_with_a_token_counts_as_witnessed(create_chain):
+    member = (chain := create_chain(is_relayed=True, witnessed_index=1)).members[1]
+    member.start_job()
+    assert member.witnessed_job_count == WITNESSED_JOB_COUNT
+    for _ in range(2):
+        chain.run_step()
+        assert member.witnessed_job_count == WITNESSED_JOB_COUNT - 1
 
 
 async def test_delayed_step_is_sent_once_and_not_after_the_end(create_chain):

@@ -65,7 +65,7 @@ async def test_members_of_a_matching_span_are_witnessed_and_drawn_more_often_for
     await asyncio.sleep(MIN_WITNESS_DURATION_S + 30)
     for job_count, expected_rate in ((0, DISPUTED_MEMBER_RATE), (WITNESSED_JOB_COUNT, 0)):
         for _ in range(job_count):
-            gateway.members[1].start_job()
+            gateway.members[1].count_witnessed_job()
         assert gateway.members[1].is_witnessed == bool(expected_rate)
         request = await gateway.open_request()
         with mock.patch.object(auditor, "compute_probation_rate", return_value=0):
@@ -79,7 +79,7 @@ async def test_restarted_gateway_witnesses_the_jobs_that_no_gateway_has_witnesse
     await gateway.run_request("b")
     await asyncio.sleep(MIN_WITNESS_DURATION_S + 30)
     for _ in range(WITNESSED_JOB_COUNT):
-        gateway.members[1].start_job()
+        gateway.members[1].count_witnessed_job()
     await asyncio.sleep(3)
     gateway.kill()
     gateway = await harness.start_gateway()

@@ -282,6 +282,7 @@ async def test_moved_member_keeps_its_stake_and_its_unfinished_witnessing(harnes
     await asyncio.sleep(1)
     for _ in range(WITNESSED_JOB_COUNT):
         gateway.members[0].start_job()
+        gateway.members[0].count_witnessed_job()
         gateway.members[0].lag.end_job(None)
     await asyncio.sleep(5)
     await harness.move_members(other)

@@ -90,3 +90,7 @@ def test_only_a_client_of_a_new_url_needs_a_new_root(tmp_path):
     assert is_trusted(cluster_root_pem, third_path, "c.example.org")  # So `shardex proxy` can use it at once.
     assert is_trusted(third_root_pem, third_path, "c.example.org")
     assert is_trusted(third_root_pem, first_path, "balancer.example.org")
+    _, root_pem = provision_gateway("b.example.org", "b.example.org")
+    assert is_trusted(root_pem, first_path, "balancer.example.org")  # The first gateway still has that URL.
+    provision_gateway("a.example.org", "a.example.org")
+    assert sorted(read_cluster_file(operator_path).api_urls) == [f"https://{host}.example.org" for host in "abc"]

@@ -102,8 +102,12 @@ def provision_service(
         description, api_url = read_cluster_file(cluster_path), config.get_api_url()
         # Commands would otherwise send their key to the previous URL first, possibly without TLS. Schemes are ignored,
         # because an earlier release derived another scheme from the same configuration.
-        replaced = {url.partition("://")[2] for url in (previous_api_url, api_url)}
+        description.gateway_api_urls[node_id] = api_url
+        is_shared = previous_api_url in description.gateway_api_urls.values()
+        replaced = {url.partition("://")[2] for url in (api_url, api_url if is_shared else previous_api_url)}
         kept_urls = [url for url in description.api_urls if url == api_url or url.partition("://")[2] not in replaced]
+        for url in set(description.api_urls).difference(kept_urls):
+            print(f"Removed {url} from the cluster file; if another gateway still has it, provision that one again")
         description.api_urls = list(dict.fromkeys([*kept_urls, api_url]))
         if config.uses_api_tls and not config.api_certificate_file:
             description.api_authority_pem = operator.api_authority.create_root_pem()

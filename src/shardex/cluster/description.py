@@ -35,6 +35,7 @@ class ClusterDescription(Struct):
     api_key: str = ""
     admin_key: str = ""
     api_authority_pem: str = ""  # Trusted for `api_urls`, besides the system's authorities.
+    gateway_api_urls: dict[str, str] = {}  # By node ID, as provisioned. Several gateways may share one.
     models: list[ModelDescription] = []  # Local co-ops only.
     nodes: list[NodeDescription] = []  # Local co-ops only.
     operator_dir: str = ""  # The authority's keys, relative to the file. Administrative commands need it.

@@ -4,6 +4,7 @@ import datetime
 import logging
 import time
 
+from shardex.coordinator.starting_credit import grant_starting_credit
 from shardex.errors import UnauthorizedError
 from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, IssueAuditCertificate, IssuedCertificate, RenewCertificate
 from shardex.registry.access import redeem_invitation
@@ -35,6 +36,9 @@ class EnrolmentService:
             await self._registry.publishers.insert(request.node_id, PublisherRecord(time.time()))
         logger.info("enrolled %s %s from %s", role, request.node_id, connection.peer_host)
         conviction = self._registry.convictions.rows.get(request.node_id)
+        member = self._registry.members.rows.get(request.node_id)
+        if member and member.admitted_blocks and not conviction:  # It may have no further probe, as after a restore.
+            await grant_starting_credit(self._registry, request.node_id)
         if conviction and self._authority.chain_pem:
             # A rotation ended the certificate with which it fetches its evidence. This one lasts no longer than that.
             validity = CERTIFICATE_VALIDITY - datetime.timedelta(seconds=time.time() - conviction.convicted_at_s)

@@ -3,6 +3,7 @@
 import collections
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from shardex.accounting.overview import OverviewReader
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
@@ -14,9 +15,13 @@ from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import list_suspending_ticket_ids, refresh_suspensions
+from shardex.transport.connection import Connection
 
 MAX_RELEASE_DELAY_S = 10.0
 MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.
+# A lost machine's connection stays open for DEAD_PEER_TIMEOUT_S. A member that restarts also indexes the released
+# tickets of its remaining shared segments again.
+RESEND_WINDOW_S = 60.0
 EXPIRY_INTERVAL_S = 60.0
 EXPIRY_MARGIN_S = 900.0  # Far above the time from a job's end to its record or to its adoption.
 _STARTUP_DURATION_S = 30.0  # The logs of stopped gateways are adopted meanwhile.
@@ -27,6 +32,12 @@ class _ReleaseBatch:
         self.ticket_ids: list[bytes] = []
         self.size_bytes = 0
         self.due_at_s = get_monotonic_s() + MAX_RELEASE_DELAY_S
+
+
+class _SentBatch(NamedTuple):
+    connection: Connection
+    sent_at_s: float
+    ticket_ids: list[bytes]
 
 
 class Releases:
@@ -40,6 +51,7 @@ class Releases:
         self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
         self._retained_ids: list[bytes] = []
         self._batches: dict[MemberState, _ReleaseBatch] = collections.defaultdict(_ReleaseBatch)
+        self._sent_batches = collections.defaultdict[MemberState, list[_SentBatch]](list)
 
     def release_route(self, route: RouteEvidence) -> None:
         self._saved_edges.spool.release_ticket(route.receipts[0].ticket_id)
@@ -59,6 +71,7 @@ class Releases:
     async def send_due(self) -> None:
         """Send the batches that are old, and those of members that report no block because they are leaving."""
         now_s = get_monotonic_s()
+        self._repeat_lost_batches(now_s)
         for member, batch in list(self._batches.items()):
             if now_s >= batch.due_at_s or not member.loaded_blocks:
                 self._send_batch(member)
@@ -87,5 +100,21 @@ class Releases:
 
     def _send_batch(self, member: MemberState) -> None:
         """The batch of an unreachable member waits for its reconnection."""
-        if self._relay.release_jobs(member, ReleaseJobs(self._batches[member].ticket_ids)) or member.is_convicted:
+        ticket_ids = self._batches[member].ticket_ids
+        if self._relay.release_jobs(member, ReleaseJobs(ticket_ids)) or member.is_convicted:
             del self._batches[member]
+            if member.connection:
+                self._sent_batches[member].append(_SentBatch(member.connection, get_monotonic_s(), ticket_ids))
+
+    def _repeat_lost_batches(self, now_s: float) -> None:
+        """Queue the recent batches of each closed connection again, since ReleaseJobs has no acknowledgement."""
+        for member, batches in list(self._sent_batches.items()):
+            while batches and batches[0].connection is not member.connection:
+                # A restarted member does not know yet which tickets it must retain.
+                retained_ids = set(list_suspending_ticket_ids(self._registry))
+                ticket_ids = batches.pop(0).ticket_ids
+                self._batches[member].ticket_ids += [each for each in ticket_ids if each not in retained_ids]
+            while batches and batches[0].sent_at_s < now_s - RESEND_WINDOW_S:
+                del batches[0]
+            if not batches:
+                del self._sent_batches[member]

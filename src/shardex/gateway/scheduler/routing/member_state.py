@@ -109,8 +109,10 @@ class MemberState:
         self.lag.start_job()
         if self.relayed_job_count:
             self.relayed_job_count -= 1
-        if self.witnessed_job_count:
-            self.witnessed_job_count -= 1
+
+    def count_witnessed_job(self) -> None:
+        """Call this at a job's first token, because a job without one gets no draw."""
+        self.witnessed_job_count = max(0, self.witnessed_job_count - 1)
 
     def back_off(self) -> None:
         """Prefer other members for a time that doubles with each recent repetition."""

@@ -137,6 +137,7 @@ class Attempt:
         self._outbox = outbox
         self._handle_token = handle_token
         self._ready_steps: list[Step] = []
+        self._witnessed_members = [member for member in members if member.witnessed_job_count]
         self._last_edge_index, self._last_member_id = len(members), ticket.member_ids[-1]
         self._hashers: dict[int, Hasher] = {
             index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
@@ -400,6 +401,9 @@ class Attempt:
         self._hashers[self._last_edge_index].update(payload)
         self.edge_digests = self._verify_commitments(self._last_edge_index, step, token_count)
         self._last_edge.append_bytes(payload)
+        if not self.committed_count:
+            for member in self._witnessed_members:
+                member.count_witnessed_job()
         self.committed_count = token_count
         self._release_token(token_id, row)
 
