@@ -23,6 +23,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Chains with lasting links](lasting-chains.md)
 - [Frames in columns](frames.md)
 - [Holds and resuming clients](holds.md)
+- [One owner and one paid position per choice](ownership.md)
+- [Health from the outcomes of requests](health-from-outcomes.md)
 - [Closing and continuing the streams of a lost scheduler](closes.md)
 - [One cost model for admission, pacing and failover](cost-model.md)
 - [Overload where members share the gateways' cores](shared-cores.md)
@@ -54,6 +56,10 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Audits
 
+- [An undecided check is no pass](undecided-checks.md)
+- [Which models get an int16 KV cache](kv-dtype-selection.md)
+- [Deadlines for calls to members](deadlines.md)
+- [A reserve of jobs for a successor](window-reserve.md)
 - [Who checks, and what](audit-design.md)
 - [The window, probation and the auditor's gaps](audit-window.md), partly superseded by [claims](claims.md)
 - [Audits with one scheduler per member](claims.md), partly superseded by [control-plane-at-scale](control-plane-at-scale.md)

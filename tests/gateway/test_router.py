@@ -90,6 +90,14 @@ def test_jobs_fill_one_chain_before_the_next(model, prompt_token_count, expected
     assert list(count_routes(router, model.layout, 300, prompt_token_count).values()) == expected_counts
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="witnessed-chains-stay-slow")
+def test_relayed_chain_is_not_filled_while_a_direct_one_is_idle(model):
+    router, _ = create_router(2)
+    (members,) = count_routes(router, model.layout, 1)
+    members[1].is_disputed = True
+    assert count_routes(router, model.layout, 16)[members] <= 8
+
+
 def test_job_passes_over_a_chain_whose_memory_is_reserved(model):
     router, directory = create_router(3)
     size = model.layout.compute_job_size(1, 24 + 99, 24)
