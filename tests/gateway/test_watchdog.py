@@ -4,14 +4,19 @@ import types
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import JobProgress, Ping
 from shardex.errors import OverloadedError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.costs import Deadlines
 from shardex.gateway.scheduler.admission.planner import Planner
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.running.watchdog import Watchdog
+from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.gateway.scheduler.running.watchdog import MIN_BYTES_PER_S, Watchdog
+from shardex.manifest.schema import Experts
+from shardex.model.job import get_trace_size_bytes
 from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6
@@ -64,6 +69,8 @@ class WaitingAttempt:
 
     def fail_block(self, block_index, _reason):
         self.end(block_index)
+
+    count_trace_bytes = Attempt.count_trace_bytes
 
 
 def create_progress(positions_per_s, passes_per_s=0):
@@ -135,6 +142,26 @@ def test_member_without_progress_holds_a_step_for_a_bounded_time(
 ):
     (delay_s,) = measure_failover_delays(model, [[0.001] * BLOCK_COUNT], report_progress, 100, committed_count)
     assert expected_range_s[0] < delay_s < expected_range_s[1]
+
+
+@pytest.mark.parametrize(("share", "min_delay_s", "max_delay_s"), [(0, 2, 12), (0.5, 2, 25), (1, 30, 70)])
+def test_trace_of_a_reused_prefix_may_take_as_long_as_on_the_slowest_link(
+    model, monkeypatch, share, min_delay_s, max_delay_s
+):
+    """The trace arrives at `share` of MIN_BYTES_PER_S, and no token follows. Progress restarts the wait once."""
+    architecture = replace(model.manifest.content.architecture, experts=Experts(256, 2, True))
+    content = replace(model.manifest.content, architecture=architecture)
+    expert_model = types.SimpleNamespace(manifest=mock.Mock(content=content), layout=ChainLayout(content))
+    prompt_token_count = int(30 * MIN_BYTES_PER_S / get_trace_size_bytes(content, 2))  # An upload of 30 s.
+
+    def get_last_edge(attempt):
+        return range(int(share * MIN_BYTES_PER_S * (asyncio.get_running_loop().time() - attempt.issued_at_s)))
+
+    monkeypatch.setattr(WaitingAttempt.ticket, "prompt_token_count", prompt_token_count)
+    monkeypatch.setattr(WaitingAttempt, "_last_edge", property(get_last_edge), raising=False)
+    progress = JobProgress(PROMPT_TOKEN_COUNT, PROMPT_TOKEN_COUNT)
+    (delay_s,) = measure_failover_delays(expert_model, [[0.001] * BLOCK_COUNT], lambda _: progress, 100)
+    assert min_delay_s < delay_s < max_delay_s
 
 
 def test_slow_prefill_that_progresses_does_not_fail_over(model):

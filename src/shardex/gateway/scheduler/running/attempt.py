@@ -21,7 +21,7 @@ from blake3 import blake3
 
 from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
-from shardex.chain.frames import Frame, FrameOutbox, has_whole_rows, is_cheap_prompt
+from shardex.chain.frames import MAX_MATRIX_SIZE_BYTES, Frame, FrameOutbox, has_whole_rows, is_cheap_prompt
 from shardex.chain.messages import ExtendJob, FailureCause, JobFailed, StartJob, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
@@ -215,6 +215,11 @@ class Attempt:
     @property
     def is_first_token(self) -> bool:
         return self.committed_count == self.ticket.prompt_token_count
+
+    def count_trace_bytes(self) -> int:
+        """Return how much of the trace has arrived or may be in the next frame; 0 once it is committed."""
+        size_bytes = get_trace_size_bytes(self.model.manifest.content, self.ticket.prompt_token_count)
+        return 0 if self.committed_count else min(size_bytes, len(self._last_edge) + MAX_MATRIX_SIZE_BYTES)
 
     def get_committed(self) -> CommittedAttempt:
         read_edge = functools.partial(self._copies.read_edge, self.committed_count)

@@ -257,7 +257,9 @@ class Watchdog:
         token_count = min(attempt.issued_count - attempt.committed_count, layout.prefill_step_token_count)
         step = costs.compute_prompt_cost(attempt.issued_count, attempt.issued_count - token_count)
         compute_s = costs.pass_s + max(step.hop_s, job.step_s)  # At one member.
-        transfer_s = token_count * sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
+        # A trace covers the cached positions too, so its upload may outlast every member's progress.
+        trace_size_bytes = attempt.count_trace_bytes() if layout.has_experts else 0
+        transfer_s = (token_count * sum(layout.row_sizes_bytes) + trace_size_bytes) / MIN_BYTES_PER_S
         # Slow pings show congestion or a distant network, for which no single member is to blame.
         shared_s = 8 * self._mean_round_trip_s + transfer_s + layout.block_count * compute_s
         frame_s = job.route.compute_frame_s() if job.route else 0.0
