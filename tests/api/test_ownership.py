@@ -9,8 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.accounting.closes import Close
+from shardex.accounting.owners import Owners
 from shardex.accounting.service import create_reader
-from shardex.errors import ConvictedOutputError
+from shardex.errors import ConvictedOutputError, UnavailableError
 from shardex.gateway.frontend import completions
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.streams import messages
@@ -140,6 +141,13 @@ async def test_paid_answer_stays_held_after_a_resuming_connection_breaks(exchang
     assert (await read_answer(exchange, session, joiner))["id"] == answer["id"] and len(exchange.attempts) == 1
 
 
+async def test_paid_answer_is_not_generated_again_if_its_attachment_fails(exchange, session, closer):
+    answer = await read_answer(exchange, session, joiner := EventJoiner())
+    with mock.patch.object(Owners, "update_ownership", side_effect=UnavailableError("no store")):
+        assert "error" in await read_answer(exchange, session, joiner)
+    assert (await read_answer(exchange, session, joiner))["id"] == answer["id"] and len(exchange.attempts) == 1
+
+
 async def test_paid_answer_that_is_repeated_after_a_conviction_costs_no_honest_job_twice(
     monkeypatch, exchange, registry, session, closer
 ):
@@ -153,6 +161,11 @@ async def test_paid_answer_that_is_repeated_after_a_conviction_costs_no_honest_j
     exchange.engine.chains.start_attempt = start_attempt_with_cheater
     await read_answer(exchange, session, joiner := EventJoiner())
     monkeypatch.setattr(exchange.frontend.node.trust, "is_convicted", "cheater".__eq__)
+    abandoned_request = asyncio.ensure_future(post_request(session, exchange.frontend, PATH, ANSWER_BODY, joiner))
+    attempt = await exchange.wait_for_attempt(1)
+    abandoned_request.cancel()
+    await wait_until(exchange.server.api._scheduler._holds.count_held_streams)
+    attempt.emit_tokens(5)
     answer = await read_answer(exchange, session, joiner)
     assert (await read_answer(exchange, session, joiner))["id"] == answer["id"] and len(exchange.attempts) == 2
     balance = await create_reader(registry.store, registry, endpoint=None).get_balance("alice")

@@ -144,7 +144,7 @@ class Attempt:
         self.members, self.committed_count, self.issued_at_s, self.is_first_token = [], 0, 0.0, False
         self.edge_digests, self.ended = bytes(32 * (block_count + 1)), asyncio.get_running_loop().create_future()
         self._model, self._request, self._handle_token, self._generator = model, request, handle_token, generator
-        self._first_token_id = simulation.clients[request.account_id].get_first_token_id(request.sampling.seed)
+        self._first_token_id = simulation.clients[request.account_id].get_first_token_id(request)
         self._position, self._step_s = len(token_ids), generator.choice([0.05, 0.3, 0.6])
         self.schedule_token()
 
@@ -391,8 +391,9 @@ class Client:
         self.generations = collections.defaultdict(Generation)  # By choice index and first token ID.
         self.request_ids, self.outcome, self._first_token_ids = set(), "abandoned", {}
 
-    def get_first_token_id(self, seed):
-        return self._first_token_ids.setdefault(seed, 3 + len(self._first_token_ids) % 17 * MAX_TOKEN_COUNT)
+    def get_first_token_id(self, request):
+        key = request.sampling.seed, request.first_request_id or request.request_id
+        return self._first_token_ids.setdefault(key, 3 + len(self._first_token_ids) % 17 * MAX_TOKEN_COUNT)
 
     def record_write(self, process, data):
         for index, token_ids in TOKENS_PATTERN.findall(data):

@@ -63,13 +63,15 @@ class Choice:
     def repeat_choice(self, discarded: "Choice", is_convicted: Callable[[str], bool]) -> None:
         """If the output of `discarded` was never sent, one request ID finds the jobs of both.
 
-        Otherwise its honest members keep their pay, and the account does not pay that again.
+        Otherwise its honest members keep their pay, and the account does not pay that again. Either way, a
+        held repeat is the next part of the same `Ownership`, so only one front end can start it.
         """
+        self.hold, self.prepaid_credit = discarded.hold, discarded.prepaid_credit
         if (record := discarded.result_record) and discarded.may_be_sent:
             honest_jobs = (job for job in record.jobs if not is_convicted(job.signed_receipt.receipt.member_id))
             self.prepaid_credit = sum(job.credit for job in honest_jobs)
         elif discarded.request_id:
-            self.continuation, self.hold = Continuation(discarded.request_id, [], 0, 0, []), discarded.hold
+            self.continuation = Continuation(discarded.request_id, [], 0, 0, [])
         if record and self.continuation:
             self.earlier_record = asyncio.get_running_loop().create_future()
             unpaid_jobs = [replace(job, credit=0) for job in record.jobs]

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol
 
+from msgspec.structs import replace
+
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OutageError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
@@ -229,7 +231,7 @@ class TokenStream:
                 self._replay_tokens(message.token_ids, message.edge_digests)
             case messages.FenceStream():
                 error = StreamFencedError("the stream is no longer held for this connection")
-                error.is_during_takeover = self.choice.is_attaching
+                error.is_during_takeover = self.choice.is_attaching and message.is_reversed
                 self.fail(error)
             case _ if not machine.accepts_event(Event.OUTPUT):
                 pass
@@ -250,6 +252,8 @@ class TokenStream:
         has_attempt = any(isinstance(each, messages.AttemptStarted) for each in attached.messages)
         if cursor and continuation and not has_attempt and cursor.has_tokens_beyond(len(continuation.token_ids)):
             raise HoldNotFoundError("the stream has failed, and its last tokens are no longer held")
+        assert choice.hold and choice.held_part
+        choice.hold = replace(choice.hold, first_request_id=choice.held_part.first_request_id)
         choice.held_part, choice.sampling, choice.continuation = None, attached.sampling, continuation
         choice.may_be_sent, choice.max_tokens = attached.may_be_sent, attached.max_tokens
         if choice.prompt_token_ids != attached.prompt_token_ids:

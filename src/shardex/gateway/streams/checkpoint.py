@@ -46,6 +46,11 @@ class Checkpoint:
         return inputs
 
 
+def get_first_request_id(hold: HoldKey, continuation: Continuation | None, request_id: str) -> str:
+    """Return the ID that names the `Ownership` of a held request."""
+    return hold.first_request_id or (continuation.first_request_id if continuation else request_id)
+
+
 def merge_part_records(records: Sequence[RequestRecord]) -> RequestRecord:
     """Return what a response reports of a continued stream, whose parts have `records` as their final ones."""
     jobs = [job for record in records for job in record.jobs]

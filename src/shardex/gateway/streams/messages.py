@@ -46,6 +46,7 @@ class HoldKey(Struct, frozen=True, array_like=True):
     choice_index: int
     owner_id: bytes = b""  # Random, for one response of one front end; see `ledger.ownership`.
     opening_count: int = 0  # It rises with each stream that the front end opens.
+    first_request_id: str = ""  # It names the `Ownership`, if that is older than the request and its continuation.
 
 
 class HeldPart(Struct, frozen=True, array_like=True):
@@ -259,6 +260,8 @@ class HoldsFound(StreamMessage):
 
 class FenceStream(StreamMessage):
     """Another front end has the stream, or nobody may attach to it. This one must still close it."""
+
+    is_reversed: bool = False  # The buffered output was not sent and is not charged, so it may be generated again.
 
 
 class LoggedTokens(StreamMessage):

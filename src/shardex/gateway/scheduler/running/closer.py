@@ -29,7 +29,7 @@ from shardex.gateway.scheduler.pricing import (
     get_cached_token_count,
     price_attempts,
 )
-from shardex.gateway.streams.checkpoint import Checkpoint
+from shardex.gateway.streams.checkpoint import Checkpoint, get_first_request_id
 from shardex.gateway.streams.messages import HoldKey
 from shardex.ledger.closing import DeliveredAttempt, create_close, create_reversal
 from shardex.ledger.ownership import Ownership, close_part, create_ownership, raise_paid_count
@@ -119,10 +119,9 @@ class Closer:
         return part.closer_id == owner_id, ownership.get_end_count(request_id)
 
     async def _update_ownership(self, checkpoint: Checkpoint, change: Callable[[Ownership], Ownership]) -> Ownership:
-        key, continuation = _get_hold(checkpoint), checkpoint.continuation
-        default = create_ownership(
-            continuation.first_request_id if continuation else checkpoint.request_id, key.owner_id
-        )
+        key = _get_hold(checkpoint)
+        first_request_id = get_first_request_id(key, checkpoint.continuation, checkpoint.request_id)
+        default = create_ownership(first_request_id, key.owner_id)
         return await self._closes.owners.update_ownership(key.hold_id, key.request_digest, default, change)
 
 

@@ -21,7 +21,7 @@ from shardex.errors import OutageError, UnavailableError
 from shardex.gateway.scheduler.serving.hold_log import HoldLog
 from shardex.gateway.scheduler.serving.sink import MessageSink, Outbox
 from shardex.gateway.streams import messages
-from shardex.gateway.streams.checkpoint import merge_part_records
+from shardex.gateway.streams.checkpoint import get_first_request_id, merge_part_records
 from shardex.gateway.streams.states import HOLD_TRANSITIONS, Event, HoldState, StateMachine
 from shardex.ledger.ownership import Ownership
 from shardex.ledger.records import RequestRecord
@@ -77,7 +77,7 @@ class Hold:
         self.machine = StateMachine(HOLD_TRANSITIONS, HoldState.ATTACHED)
         self.sink: MessageSink | None = create_sink(self)  # Until the stream is both closed and recorded.
         self.request_id = self.sink.request_id
-        self.first_request_id = opening.continuation.first_request_id if opening.continuation else self.request_id
+        self.first_request_id = get_first_request_id(self.key, opening.continuation, self.request_id)
         self.start_count = opening.continuation.paid_count if opening.continuation else 0  # Paid by earlier parts.
         self.may_be_last_part = False  # Of a continuation: the store may have it, and so no earlier hold is usable.
         self.latest = Attachment(self, outbox, opening.stream_id)
@@ -103,6 +103,10 @@ class Hold:
     def is_attachable(self) -> bool:
         """Whether a front end may attach, now or once the sent tokens are counted."""
         return self.machine.state is not HoldState.RELEASED and self._attachment_count < MAX_ATTACHMENT_COUNT
+
+    @property
+    def is_reversed(self) -> bool:
+        return self._is_buffered and self._is_closed
 
     def describe_part(self) -> messages.HeldPart:
         sent_count = self.sink.sent_count if self.sink and not self._log.has_result else self._log.token_count

@@ -36,7 +36,7 @@ class HoldOwners:
                 hold.attach_frontend(attachment, is_local)
                 self._holds.attached_count += 1
             else:
-                attachment.outbox.send(messages.FenceStream(attachment.stream_id))
+                attachment.outbox.send(messages.FenceStream(attachment.stream_id, hold.is_reversed))
 
     async def _transfer_ownership(self, hold: Hold, attachment: Attachment, owner_id: bytes) -> bool:
         if attachment.is_done or not await _wait_for_count(hold):

@@ -188,7 +188,7 @@ class StreamServer(SchedulerStatus):
             hold = self._holds.create_hold(opening, frontend, create_sink, self._count_ended_stream)
             assert hold.sink
             sink, frontend.sinks[opening.stream_id], on_result = hold.sink, hold.latest, hold.close_sink_if_due
-            if opening.continuation:
+            if hold.request_id != hold.first_request_id:
                 confirm_owner = functools.partial(self._hold_owners.start_continuation, hold)
         else:
             frontend.sinks[opening.stream_id] = sink = create_sink(frontend)
