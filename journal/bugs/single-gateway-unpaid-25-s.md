@@ -4,7 +4,7 @@
 
 **Cause.** 492076e6 removed [the early record](gateway-crash-mid-stream.md) for all streams, although only a remote front end can replace it with a close.
 
-**Fix.** A stream whose front end is its scheduler is recorded 1 s after a token, or 1 s per 20 running requests. Unlike at 066d9f5, the first record has that interval too, so a gateway with 500 requests writes nothing more.
+**Fix.** A stream whose front end is its scheduler is recorded 1 s after a token, or 1 s per 20 running requests. Unlike at 066d9f5, the first record has that interval too, so a gateway with 500 requests writes nothing more. The first version stopped its timer when a slow reader paused, which a model-run review found.
 
 **What remains.** A loaded gateway, or two that are lost together, still leave up to 25 s. A record per second for 100,000 streams is 13 times what the settler can apply. A log of checkpoints on the front end's disk would let a restarted gateway close its streams. It would put every prompt on that disk, and help only if the machine returns before [closes expire](close-expires.md). It was not built.
 

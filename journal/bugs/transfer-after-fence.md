@@ -72,7 +72,7 @@ still pay for a stream's actual output, but not for its next 512 tokens, loses t
 credit can be spent before the close, and a gateway that is both halves can still be paused for any time. Keeping the credit for closes and continuations is the second rejected design above, since the ledger
 cannot tell a lost gateway's reservations from its free allowance.
 
-A stream's own continuation [no longer takes](continuation-exceeds-key-limit.md) the credit that its close needs. Another request of the account, or another choice, still can, also past a limited key's limit.
+A stream's own continuation [no longer takes](continuation-exceeds-key-limit.md) the credit that its close needs. A new request of the account, or a stream at another front end, still can, also past a limited key's limit.
 
 **The conflict.** After a fence, a design can keep only two of these three. The runs above show why, since the store cannot tell a crash from a pause.
 

@@ -555,6 +555,23 @@ async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypa
     await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
 
 
+@pytest.mark.parametrize("is_remote", [False])
+async def test_tokens_that_a_slow_client_reads_after_a_pause_are_recorded_soon(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.scheduler.running.policy.MIN_LOCAL_RECORD_INTERVAL_S", 0.05)
+    reader, attempt = create_reader(registry.store, registry, endpoint=None), await exchange.start_stream()
+    attempt.emit_tokens(TOKEN_COUNT - 2)
+    await asyncio.sleep(0.5)
+    (stream,) = exchange.link.streams.values()
+    sent_count = stream.sink.sent_count
+    while stream.sink.sent_count == sent_count:
+        await asyncio.to_thread(exchange.connection.recv, 4096)
+
+    async def is_recorded():
+        return (await reader.get_balance(MEMBER_ID)).pending_credit > sent_count
+
+    await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
 )

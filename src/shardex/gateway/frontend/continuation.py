@@ -7,7 +7,7 @@
 - The tokens that were withheld as part of a tool call are discarded, and computed again.
 - It reserves the rest of the earlier part's reservation. If the account lacks that even once the earlier parts are
   recorded, the output ends with `length`, as at any step that the account cannot pay for. Until they are, their
-  cost counts against the balance.
+  cost counts against the balance, as does that of the account's other interrupted streams at this gateway.
 - A stream that was admitted must not fail for load. So after OVERDUE_AFTER_S, a full scheduler takes it too. A choice
   that has only been refused never gets that exemption.
 - The response keeps its first request ID, which finds every part. It ends once the records of all parts are durable.
@@ -63,7 +63,9 @@ class ContinuedChoice:
         dispatch: Dispatch,
         require_running: Callable[[], None],
         on_stable: Callable[[SchedulerLink], None] = lambda _: None,
+        list_unpaid_streams: Callable[[str], dict[FutureRecord, int]] = lambda _: {},
     ) -> None:
+        self._list_unpaid_streams = list_unpaid_streams
         self._on_stable = on_stable
         self._stable_timer: asyncio.TimerHandle | None = None
         self._choice = choice
@@ -121,6 +123,7 @@ class ContinuedChoice:
         deadline_s = get_monotonic_s() + CONTINUATION_TIMEOUT_S
         outage_deadline_s = get_monotonic_s() + OUTAGE_TIMEOUT_S
         backoff_s = RETRY_DELAY_S
+        await asyncio.sleep(0)  # The other streams of a lost link end in this iteration.
         while True:
             delay_s = RETRY_DELAY_S
             try:
@@ -135,9 +138,7 @@ class ContinuedChoice:
                 waited_s = get_monotonic_s() - (deadline_s - CONTINUATION_TIMEOUT_S)
                 if self._choice.continuation and self._choice.is_admitted and waited_s >= OVERDUE_AFTER_S:
                     self._choice.continuation = replace(self._choice.continuation, is_overdue=True)
-                is_recorded = all(each.done() for each in self._choice.list_part_records())
-                if self._choice.continuation:
-                    self._choice.continuation = replace(self._choice.continuation, is_recorded=is_recorded)
+                is_recorded = self._count_unpaid_credit()
                 try:
                     return await self._dispatch(self._try_scheduler)
                 except UnavailableError as refusal:
@@ -149,6 +150,17 @@ class ContinuedChoice:
                     delay_s, backoff_s = backoff_s, min(2 * backoff_s, MAX_RETRY_DELAY_S)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
         raise UnavailableError(f"no scheduler has continued the stream within {CONTINUATION_TIMEOUT_S:g} s: {error}")
+
+    def _count_unpaid_credit(self) -> bool:
+        """Update the continuation. Return whether the balance includes all that the account owes here."""
+        choice = self._choice
+        own_records, credits = choice.list_part_records(), self._list_unpaid_streams(choice.account_id)
+        choice.other_records = [each for each in credits if each not in own_records]
+        is_recorded = not choice.other_records and all(each.done() for each in own_records)
+        if choice.continuation:
+            other_credit = sum(credits[each] for each in choice.other_records)
+            choice.continuation = replace(choice.continuation, is_recorded=is_recorded, other_credit=other_credit)
+        return is_recorded
 
     async def _try_scheduler(self, link: SchedulerLink) -> Result:
         """A failure is a refusal only if it has changed nothing."""

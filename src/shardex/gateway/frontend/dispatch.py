@@ -30,6 +30,7 @@ from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLin
 from shardex.gateway.frontend.weights import compute_weights, draw_first_scheduler, find_following_schedulers, is_kept
 from shardex.gateway.request import OversizedRequestError
 from shardex.gateway.streams.local import LocalScheduler
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
@@ -179,6 +180,10 @@ class Dispatcher:
                 self._links.get_link(own_id)
             )  # It has no partition of the model, but standbys for every block.
         raise refusal.error
+
+    def list_unpaid_streams(self, account_id: str) -> dict[asyncio.Future[RequestRecord | None], int]:
+        links = self._links.remote_links
+        return {record: credit for link in links for record, credit in link.list_unpaid_streams(account_id).items()}
 
     def require_running(self, manifest: VerifiedManifest) -> None:
         self._links.require_running()

@@ -233,6 +233,16 @@ class SchedulerLink:
             if awaited.closing:
                 awaited.closing.cancel()
 
+    def list_unpaid_streams(self, account_id: str) -> dict[asyncio.Future[RequestRecord | None], int]:
+        """Return the most that each stream costs whose reservation a fence may free, by its future record."""
+        return {
+            each.result: each.checkpoint.max_credit
+            for each in self._awaited_records.values()
+            if each.checkpoint.account_id == account_id
+            and each.checkpoint.attempts
+            and (each.channel is None or each.channel is not self._channel)
+        }
+
     def finish_closes(self) -> None:
         """Before a stop: leave to a scheduler the streams whose counts it has confirmed, and close the rest."""
         self._confirm_charges()

@@ -285,7 +285,9 @@ class TokenStream:
     def _report_earlier_records(self) -> None:
         if self.choice.continuation and not self.choice.continuation.is_recorded:
             link, message = self._link, messages.EarlierPartsRecorded(self.stream_id)
-            asyncio.gather(*self.choice.list_part_records()).add_done_callback(lambda _: link.send(message))
+            asyncio.gather(*self.choice.list_part_records(), *self.choice.other_records).add_done_callback(
+                lambda _: link.send(message)
+            )
 
     def _replay_tokens(self, token_ids: list[int], edge_digests: bytes) -> None:
         """Add those that the client may have one by one, so that no write holds both old and new events."""

@@ -25,10 +25,11 @@ def compute_max_credit(request: GenerationRequest, has_screen_fee: bool = False)
 
 
 def compute_earlier_credit(request: GenerationRequest, has_screen_fee: bool) -> int:
-    """Return the most that the parts before a continuation cost."""
-    paid_count = request.continuation.paid_count if request.continuation else 0
+    """Return the most that a continuation's earlier parts, and its account's other interrupted streams, cost."""
+    assert request.continuation
+    paid_count, other_credit = request.continuation.paid_count, request.continuation.other_credit
     earlier = dataclasses.replace(request, continuation=None, reserved_tokens=paid_count)
-    return compute_max_credit(earlier, has_screen_fee) if paid_count else 0
+    return (compute_max_credit(earlier, has_screen_fee) if paid_count else 0) + (1 + has_screen_fee) * other_credit
 
 
 def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttempt], delivered_count: int) -> list[int]:

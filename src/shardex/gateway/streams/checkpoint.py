@@ -37,6 +37,12 @@ class Checkpoint:
     hold: HoldKey | None = None  # Set if another front end may attach to the stream.
     is_connected: bool = False  # Its scheduler answers, and so will confirm its record.
 
+    @property
+    def max_credit(self) -> int:
+        """The price of the sent tokens, without a fee."""
+        content = self.manifest.content
+        return (len(self.prompt_token_ids) + self.sent_count - 1) * len(content.blocks) * content.credit_per_token
+
     def list_inputs(self) -> list[list[int]]:
         """Return the token IDs on each attempt's first edge. An attempt may discard tokens of those before it."""
         token_ids, inputs = self.prompt_token_ids + (self.continuation.token_ids if self.continuation else []), []

@@ -94,8 +94,8 @@ class Generation:
         self._record_task: asyncio.Task[None] | None = None
         self._billing: Billing | None = None  # From the start of `run` until the last record.
         self._retained: tuple[Ticket, list[int]] | None = None  # The attempt whose members keep its tokens' caches.
-        self._is_local_record_due = False
-        self._recorded_count = -1  # The sent tokens at the latest interim record.
+        self._local_timer: asyncio.TimerHandle | None = None  # While a local stream has an unrecorded token.
+        self._recorded_count = 0  # The sent tokens at the latest interim record.
         self._renewal_task: asyncio.Task[None] | None = None  # While a fence has taken the reservation.
 
     def abort(self, error: ShardexError) -> None:
@@ -170,6 +170,8 @@ class Generation:
     async def _stop_interim_records(self) -> None:
         assert self._record_timer
         self._record_timer.cancel()
+        if self._local_timer:
+            self._local_timer.cancel()
         self._attempt = self._record_timer = self._billing = self._sink.has_convicted_tokens = None
         self._policy.source = None  # An attempt refers to this object, and a cycle would keep its edges in memory.
         if self._renewal_task:
@@ -394,7 +396,7 @@ class Generation:
             self._sink.start_attempt(attempt.ticket)
             is_bound = self._sink.is_buffered or self.request.selector or attempt.ticket.is_retained
             self._job.is_movable = not is_bound and len(self._routes) < MAX_ATTEMPT_COUNT // 4  # Faults need the rest.
-        if self._sink.is_local and not self._is_local_record_due:
+        if self._sink.is_local and not (self._local_timer or self._sink.is_buffered):
             self._schedule_local_record()
         self._sink.spare_s = self._job.compute_delivery_deadline_s(self.request.arrived_at_s) - get_monotonic_s()
         return self._sink.add_token(token_id, attempt.edge_digests)
@@ -494,9 +496,17 @@ class Generation:
         self._record_timer = loop.call_later(delay_s, self._start_record, billing)
 
     def _schedule_local_record(self) -> None:
-        if self._billing and not self._sink.is_buffered:
-            self._schedule_record(self._billing, compute_local_record_interval_s(self._chains.admission.running_count))
-        self._is_local_record_due = True
+        interval_s = compute_local_record_interval_s(self._chains.admission.running_count)
+        self._local_timer = asyncio.get_running_loop().call_later(interval_s, self._start_local_record)
+
+    def _start_local_record(self) -> None:
+        """A slow client may read long after the last token, so this repeats until it has."""
+        self._local_timer = None
+        if self._billing:
+            if self._sink.sent_count > self._recorded_count:
+                self._schedule_record(self._billing, 0)
+            if self._sink.sent_count < len(self.token_ids):
+                self._schedule_local_record()
 
     def _start_record(self, billing: Billing) -> None:
         self._record_timer = None
@@ -504,9 +514,6 @@ class Generation:
             self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
             return
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
-        self._is_local_record_due = False
-        if self._sink.is_local and self._recorded_count < self._sink.sent_count < len(self.token_ids):
-            self._schedule_local_record()  # An acknowledgement may be late, and the next token too.
         self._recorded_count = self._sink.sent_count
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
