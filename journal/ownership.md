@@ -52,11 +52,12 @@ A schedule has 24 clients and 40 s of cuts, resets, pauses, kills, convictions a
 |---|---|---|
 | de4456cf, with five of the harness's lines adapted | 24 | 5: two joined samples in one, and unpaid tokens in four |
 | While the rule was written | About 600 | [Two closes with one seal](bugs/two-closes-share-one-seal.md), [a charge that stayed provisional](bugs/paid-answer-is-charged-again.md), a lookup that omitted a subsidy, and an unretrieved exception |
-| The final one | 200 | 0 |
+| Afterwards | 720 | 1, in which the checker took two generations with one seed for one. A front end that had not learned its request ID started the choice again, on a connection that the client kept open beside a new one. It paid for both. |
 
 Random faults alone did not find the mutant that lets any front end continue. It needed clients that leave a connection open, and a cut at the moment when they move.
+It missed five bugs that a model-run review found on real processes, in repeats of paid answers, limited keys with several choices, and slow readers.
 Two of its rules were relaxed after they flagged stated bounds: tokens are unpaid if two gateways crash, and the treasury pays if a gateway is fenced for 20 s or more.
 
 It has no tool calls, slow readers, member's checks or refunds, and it does not bound the tokens that a killed front end leaves unpaid.
 
-**Real processes.** One run of the recorded load had 48 faults and 2,070 requests, and its independent checker found no violation.
+**Real processes.** Two runs of the recorded load had 62 faults and 3,223 requests, the second with tools, schemas, Responses and Messages. Their independent checker found no violation. Both preceded that review's fixes.
