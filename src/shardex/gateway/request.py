@@ -33,7 +33,7 @@ class Continuation(Struct, frozen=True, array_like=True):
     member_ids: list[str]
     is_overdue: bool = False  # It was refused for so long that it would soon fail, so load no longer refuses it.
     is_recorded: bool = True  # The earlier parts have their final records, and so have the streams of the next field.
-    other_credit: int = 0  # What the account's other interrupted streams at the front end have yet to pay, at most.
+    other_credit: int = 0  # What the account's interrupted streams at the front end have yet to pay, at most.
 
 
 @dataclass(slots=True)

@@ -41,8 +41,8 @@ class Choice:
     part_records: list[asyncio.Future[RequestRecord | None]] = dataclasses.field(default_factory=list)
     # That of the parts before this front end attached, from the one that continued them. None if that one is lost.
     earlier_record: asyncio.Future[RequestRecord | None] | None = None
-    # Those of its account's other interrupted streams, as of its latest continuation.
-    other_records: Sequence[asyncio.Future[RequestRecord | None]] = ()
+    # They are done once the interrupted streams that its latest continuation counted are recorded.
+    other_records: Sequence[asyncio.Future[None]] = ()
     selected_tokens: dict[int, SelectedToken] = dataclasses.field(default_factory=dict)  # By position.
     is_admitted: bool = False  # A scheduler has started a part of it.
     may_be_sent: bool = False  # An earlier front end may have sent the buffered output, whose charge then stands.

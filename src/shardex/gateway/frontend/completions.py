@@ -440,7 +440,7 @@ class CompletionRoutes:
                 require_running = functools.partial(self._dispatcher.require_running, prepared.manifest)
                 self._metrics.continued_streams.inc()
                 continued = ContinuedChoice(
-                    choice, sink, dispatch, require_running, separate_halves, self._dispatcher.list_unpaid_streams
+                    choice, sink, dispatch, require_running, separate_halves, self._dispatcher.list_unpaid_credits
                 )
                 record = await continued.generate(interruption)
             if stream and not token_stream:  # First, because `finish_output` reports the choice's charge.

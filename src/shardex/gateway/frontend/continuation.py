@@ -26,7 +26,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import InsufficientCreditError, OutageError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.choice import Choice
 from shardex.gateway.frontend.errors import StreamFencedError
-from shardex.gateway.frontend.scheduler_links import SchedulerLink
+from shardex.gateway.frontend.scheduler_links import SchedulerLink, UnpaidCredit
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.streaming import OUTAGE_TIMEOUT_S
 from shardex.gateway.frontend.token_stream import StreamInterruptedError
@@ -63,9 +63,9 @@ class ContinuedChoice:
         dispatch: Dispatch,
         require_running: Callable[[], None],
         on_stable: Callable[[SchedulerLink], None] = lambda _: None,
-        list_unpaid_streams: Callable[[str], dict[FutureRecord, int]] = lambda _: {},
+        list_unpaid_credits: Callable[[str], list[UnpaidCredit]] = lambda _: [],
     ) -> None:
-        self._list_unpaid_streams = list_unpaid_streams
+        self._list_unpaid_credits = list_unpaid_credits
         self._on_stable = on_stable
         self._stable_timer: asyncio.TimerHandle | None = None
         self._choice = choice
@@ -154,11 +154,11 @@ class ContinuedChoice:
     def _count_unpaid_credit(self) -> bool:
         """Update the continuation. Return whether the balance includes all that the account owes here."""
         choice = self._choice
-        own_records, credits = choice.list_part_records(), self._list_unpaid_streams(choice.account_id)
-        choice.other_records = [each for each in credits if each not in own_records]
+        own_records, credits = choice.list_part_records(), self._list_unpaid_credits(choice.account_id)
+        choice.other_records = [each.paid for each in credits]
         is_recorded = not choice.other_records and all(each.done() for each in own_records)
         if choice.continuation:
-            other_credit = sum(credits[each] for each in choice.other_records)
+            other_credit = sum(each.credit for each in credits)  # Counting its own part twice only makes it wait.
             choice.continuation = replace(choice.continuation, is_recorded=is_recorded, other_credit=other_credit)
         return is_recorded
 

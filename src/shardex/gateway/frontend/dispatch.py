@@ -26,11 +26,10 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.frontend.errors import classify_error
 from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters
-from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks
+from shardex.gateway.frontend.scheduler_links import SchedulerLink, SchedulerLinks, UnpaidCredit
 from shardex.gateway.frontend.weights import compute_weights, draw_first_scheduler, find_following_schedulers, is_kept
 from shardex.gateway.request import OversizedRequestError
 from shardex.gateway.streams.local import LocalScheduler
-from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
@@ -181,9 +180,8 @@ class Dispatcher:
             )  # It has no partition of the model, but standbys for every block.
         raise refusal.error
 
-    def list_unpaid_streams(self, account_id: str) -> dict[asyncio.Future[RequestRecord | None], int]:
-        links = self._links.remote_links
-        return {record: credit for link in links for record, credit in link.list_unpaid_streams(account_id).items()}
+    def list_unpaid_credits(self, account_id: str) -> list[UnpaidCredit]:
+        return [each for link in self._links.remote_links if (each := link.unpaid_credits.get(account_id))]
 
     def require_running(self, manifest: VerifiedManifest) -> None:
         self._links.require_running()

@@ -77,6 +77,15 @@ class _AwaitedRecord:
     result: asyncio.Future[RequestRecord | None]
     channel: Channel | None  # While its scheduler answers on this connection, that one writes the record.
     closing: asyncio.Task[RequestRecord | None] | None = None
+    is_unpaid: bool = False  # It counts in `UnpaidCredit`.
+
+
+@dataclasses.dataclass(slots=True)
+class UnpaidCredit:
+    """The most that one account owes for the streams whose reservations a fence may free."""
+
+    paid: asyncio.Future[None]
+    credit: int = 0
 
 
 class _SentAnswer(NamedTuple):
@@ -93,6 +102,7 @@ class SchedulerLink:
         self.is_local = is_local
         self.streams: dict[int, TokenStream] = {}  # By stream ID.
         self.opened_count = 0
+        self.unpaid_credits: dict[str, UnpaidCredit] = {}  # By account ID.
         self.is_doubtful = False  # It has sent nothing since a scheduler of its site missed a heartbeat.
         # With the sequence number of the last heartbeat before each.
         self.unconfirmed_closes = collections.deque[tuple[int, Message]]([], MAX_UNCONFIRMED_CLOSE_COUNT)
@@ -213,8 +223,13 @@ class SchedulerLink:
 
     def _start_close(self, stream_id: int) -> None:
         awaited = self._awaited_records[stream_id]
+        is_connected = awaited.channel is not None and awaited.channel is self._channel
+        if awaited.checkpoint.attempts and awaited.checkpoint.max_credit and not (is_connected or awaited.is_unpaid):
+            awaited.is_unpaid, unpaid = True, UnpaidCredit(asyncio.get_running_loop().create_future())
+            self.unpaid_credits.setdefault(
+                awaited.checkpoint.account_id, unpaid
+            ).credit += awaited.checkpoint.max_credit
         if awaited.closing is None:
-            is_connected = awaited.channel is not None and awaited.channel is self._channel
             checkpoint = dataclasses.replace(awaited.checkpoint, is_connected=is_connected)
             awaited.closing = start_task(self._scheduler.close_stream(checkpoint))
             awaited.closing.add_done_callback(functools.partial(self._handle_close, stream_id, checkpoint.hold))
@@ -230,18 +245,13 @@ class SchedulerLink:
     def _resolve_record(self, stream_id: int, record: RequestRecord | None) -> None:
         if awaited := self._awaited_records.pop(stream_id, None):
             awaited.result.set_result(record)
+            if awaited.is_unpaid:
+                unpaid = self.unpaid_credits[awaited.checkpoint.account_id]
+                unpaid.credit -= awaited.checkpoint.max_credit
+                if not unpaid.credit:
+                    self.unpaid_credits.pop(awaited.checkpoint.account_id).paid.set_result(None)
             if awaited.closing:
                 awaited.closing.cancel()
-
-    def list_unpaid_streams(self, account_id: str) -> dict[asyncio.Future[RequestRecord | None], int]:
-        """Return the most that each stream costs whose reservation a fence may free, by its future record."""
-        return {
-            each.result: each.checkpoint.max_credit
-            for each in self._awaited_records.values()
-            if each.checkpoint.account_id == account_id
-            and each.checkpoint.attempts
-            and (each.channel is None or each.channel is not self._channel)
-        }
 
     def finish_closes(self) -> None:
         """Before a stop: leave to a scheduler the streams whose counts it has confirmed, and close the rest."""
