@@ -53,6 +53,7 @@ A schedule has 24 clients and 40 s of cuts, resets, pauses, kills, convictions a
 | de4456cf, with five of the harness's lines adapted | 24 | 5: two joined samples in one, and unpaid tokens in four |
 | While the rule was written | About 600 | [Two closes with one seal](bugs/two-closes-share-one-seal.md), [a charge that stayed provisional](bugs/paid-answer-is-charged-again.md), a lookup that omitted a subsidy, and an unretrieved exception |
 | Afterwards | 720 | 1, in which the checker took two generations with one seed for one. A front end that had not learned its request ID started the choice again, on a connection that the client kept open beside a new one. It paid for both. |
+| After that review's fixes | 300 | 2. The checker missed a choice's error on an earlier connection. With seed 3003, the treasury paid 48 credit without a crash, which was not traced. |
 
 Random faults alone did not find the mutant that lets any front end continue. It needed clients that leave a connection open, and a cut at the moment when they move.
 It missed five bugs that a model-run review found on real processes, in repeats of paid answers, limited keys with several choices, and slow readers.

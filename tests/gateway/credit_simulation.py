@@ -389,7 +389,7 @@ class Client:
         self.credit = simulation.compute_price(STEP_TOKEN_COUNT + 8) if self.is_limited else 10**6
         self.token_ids = collections.defaultdict(list)  # Those that it has accepted, by choice index.
         self.generations = collections.defaultdict(Generation)  # By choice index and first token ID.
-        self.request_ids, self.outcome, self._first_token_ids = set(), "abandoned", {}
+        self._has_error, self.outcome, self._first_token_ids = False, "abandoned", {}
 
     def get_first_token_id(self, request):
         key = request.sampling.seed, request.first_request_id or request.request_id
@@ -422,7 +422,7 @@ class Client:
                 self._accept_events(
                     [*joiner.add_bytes(content), *joiner.end_response()] if self.is_streamed else [content]
                 )
-                self.outcome = "failed" if b'"error":{' in content else "complete"
+                self.outcome = "failed" if self._has_error else "complete"
                 return
             if connection.status not in (None, 200, 429, 503):
                 self.outcome = f"status {connection.status}"
@@ -457,6 +457,7 @@ class Client:
 
     def _accept_events(self, events):
         for event in events:
+            self._has_error |= b'"error":{' in event
             for index, token_ids in TOKENS_PATTERN.findall(event):
                 self.token_ids[int(index)] += map(int, filter(None, token_ids.split(b",")))
 

@@ -35,7 +35,10 @@ from tests.virtual_time import run_in_virtual_time
 
 STREAM_COUNT = 90
 DURATION_S = 60
-MANIFEST = SimpleNamespace(manifest_id="model", content=SimpleNamespace(architecture=mock.Mock(vocabulary_size=10**4)))
+MANIFEST = SimpleNamespace(
+    manifest_id="model",
+    content=SimpleNamespace(architecture=mock.Mock(vocabulary_size=10**4), blocks=[None], credit_per_token=1),
+)
 WRONG_TOKEN_ID = 9999  # The scheduler discards it, as it does a convicted member's token.
 REPEATABLE_TYPES = (messages.CloseStream, messages.AcknowledgeTokens, messages.HeartbeatReply, messages.StreamResult)
 DECODER = msgspec.msgpack.Decoder(messages.FrontendMessage | messages.SchedulerMessage)
