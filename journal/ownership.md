@@ -55,7 +55,7 @@ A schedule has 24 clients and 40 s of cuts, resets, pauses, kills, convictions a
 | Afterwards | 720 | 1, in which the checker took two generations with one seed for one. A front end that had not learned its request ID started the choice again, on a connection that the client kept open beside a new one. It paid for both. |
 | After that review's fixes | 300 | 2. The checker missed a choice's error on an earlier connection. With seed 3003, the treasury paid 48 credit without a crash, which was not traced. |
 
-Random faults alone did not find the mutant that lets any front end continue. It needed clients that leave a connection open, and a cut at the moment when they move.
+Random faults alone did not find the mutant that lets any front end continue. It needed clients that leave a connection open, and a cut at the moment when they move. The search for two mutants was in CI at first, but any change of timing moved their seeds, and it then took minutes.
 It missed five bugs that a model-run review found on real processes, in repeats of paid answers, limited keys with several choices, and slow readers.
 Two of its rules were relaxed after they flagged stated bounds: tokens are unpaid if two gateways crash, and the treasury pays if a gateway is fenced for 20 s or more.
 

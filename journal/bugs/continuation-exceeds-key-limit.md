@@ -8,4 +8,4 @@
 
 **Cost.** The stream of a nearly empty account pauses until the close is durable.
 
-**Test.** `tests/gateway/test_credit_schedules.py`, where seed 9 fails without the fix.
+**Test.** `tests/gateway/test_credit_schedules.py` checks the limit, and a mutant without the fix failed it. There is no directed test.
