@@ -41,6 +41,7 @@ def correct_events(tmp_path_factory):
         "first": events.LedgerSnapshot(0.0, [], 0, 0, 0.0, []),
         "last": events.LedgerSnapshot(200.0, [HONEST, CHEATER], TOTAL_CREDIT, 0, 0.0, []),
         "fault": BIT_ROT,
+        "health": events.HealthSample("gateway", 21.0, "ok"),
         "scan": events.CacheScan("other", 50.0, 5.0, 1, ["rotted"]),
         "stopped scan": events.CacheScan("other", 50.0, None, 1, ["rotted"]),
         "download": events.Download(["manifest"], 20.0, True, [], ["tamperer"]),
@@ -142,6 +143,40 @@ def test_discount_needs_a_reported_prefix_or_a_failed_repeat(correct_events, see
         "last": replace(correct_events["last"], members=[member], net_spent_credit=member.pending_credit),
     }
     assert [name for name in list_failed_checks(changed_events.values()) if name != "answers"] == expected
+
+
+@pytest.mark.parametrize(("has_error_response", "expected"), [(True, []), (False, ["hangs"])])
+def test_request_without_an_answer_or_an_error_has_hung(correct_events, has_error_response, expected):
+    request = events.Request("other", ARRIVAL, 0.0, 1.0, "gateway", ended_at_s=121.0)
+    model = replace(correct_events["model"], name="other", manifest_id="other")
+    event_list = [*correct_events.values(), model, replace(request, has_error_response=has_error_response)]
+    assert list_failed_checks(event_list) == expected
+
+
+@pytest.mark.parametrize(
+    ("failure_times_s", "state", "token_at_s", "expected"),
+    [
+        (range(10, 25), "ok", 2.0, ["health"]),
+        (range(10, 25), "ok", 24.5, []),  # A stream that began before the failures outlasts them.
+        (range(10, 25), "ok", 15.5, []),
+        (range(10, 25), "degraded", 2.0, []),
+        (range(12, 25), "ok", 2.0, []),
+        (range(10, 21), "ok", 2.0, []),
+        (range(0, 30, 5), "ok", 2.0, []),
+    ],
+)
+def test_health_is_not_ok_while_a_model_fails_every_request(
+    correct_events, failure_times_s, state, token_at_s, expected
+):
+    changed_events = correct_events | {
+        "health": replace(correct_events["health"], state=state),
+        "request 0": replace(correct_events["request 0"], last_token_at_s=token_at_s, ended_at_s=token_at_s),
+    }
+    failures = [
+        events.Request("model", ARRIVAL, 0.0, time_s, "gateway", 429, ended_at_s=time_s, has_error_response=True)
+        for time_s in failure_times_s
+    ]
+    assert list_failed_checks([*changed_events.values(), *failures]) == expected
 
 
 def test_unfinished_history_and_incident_fail(correct_events):

@@ -96,7 +96,8 @@ def record_clients(
         async with open_recorder(description, record_event) as recorder:
             await recorder.add_models(directories)
             await recorder.record_ledger()
-            background = [recorder.send_load(rate, random.getrandbits(32) if seed is None else seed)]
+            load = recorder.send_load(rate, random.getrandbits(32) if seed is None else seed)
+            background = [load, recorder.record_health()]
             if description.operator_dir:
                 background.append(record_downloads(cluster_path, lambda: recorder.models, record_event))
             await run_together(follow_timetable(recorder), *background)

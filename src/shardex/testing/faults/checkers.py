@@ -1,6 +1,9 @@
 """One checker per promise. Each is a function of a history alone, and of the reference models that it names."""
 
+import bisect
 import functools
+import itertools
+import math
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -21,6 +24,9 @@ MIN_SKIPPED_SHARE = 0.05
 EVICTION_TIMEOUT_S = 30.0
 MIN_COMPLETED_COUNT = 100
 MIN_COMPLETED_SHARE = 0.5
+MAX_SILENCE_S = 100.0  # Of a request. It is below the recorder's timeout, and far above the longest scheduled fault.
+HEALTH_DEADLINE_S = 10.0
+MAX_FAILURE_GAP_S = 2.0  # Between the failures of a model that fails continuously.
 
 
 class CheckResult(Struct):
@@ -133,6 +139,47 @@ def check_recovery(history: History) -> Findings:
     yield None if is_enough else f"too little traffic: {completed_count} of {len(requests)} requests completed"
 
 
+def check_hangs(history: History) -> Findings:
+    """Every request gets an answer, an error or a closed connection within MAX_SILENCE_S of its last token."""
+    for request in history.list_events(Request):
+        silence_s = request.ended_at_s - (request.last_token_at_s or request.sent_at_s)
+        is_hung = request.jobs is None and not request.has_error_response and silence_s > MAX_SILENCE_S
+        yield f"a request to {request.api_url} hung until {request.ended_at_s:.1f}" if is_hung else None
+
+
+def check_health(history: History) -> Findings:
+    """No gateway reports `ok` once a model has failed every request for HEALTH_DEADLINE_S."""
+    requests = sorted(list_unrevoked_requests(history), key=lambda request: request.ended_at_s)
+    samples = sorted(history.list_events(events.HealthSample), key=lambda sample: sample.time_s)
+    times_s = [sample.time_s for sample in samples]
+    failing_names: dict[int, str] = {}  # By index in `samples`.
+    for name in {request.model_name for request in requests}:
+        for start_s, end_s in _iterate_failure_periods([each for each in requests if each.model_name == name]):
+            indices = range(bisect.bisect(times_s, start_s + HEALTH_DEADLINE_S), bisect.bisect(times_s, end_s))
+            failing_names |= dict.fromkeys(indices, name)
+    for index, sample in enumerate(samples):
+        is_wrong = sample.state == "ok" and index in failing_names
+        yield (
+            f"{sample.api_url} was ok at {sample.time_s:.1f}, while {failing_names[index]} failed" if is_wrong else None
+        )
+
+
+def _iterate_failure_periods(requests: list[Request]) -> Iterator[tuple[float, float]]:
+    """Yield the periods of continuous errors during which none of `requests`, sorted by their end, got a token."""
+    served = [each for each in requests if each.token_ids]
+    times_s = [each.ended_at_s for each in requests if each.has_error_response and not each.token_ids]
+    token_times_s, start_s = sorted(each.last_token_at_s for each in served), None
+    for time_s, next_s in itertools.pairwise([*times_s, math.inf]):
+        start_s = time_s if start_s is None else start_s
+        has_token = bisect.bisect(token_times_s, time_s) < bisect.bisect(token_times_s, next_s)
+        if has_token or next_s > time_s + MAX_FAILURE_GAP_S:
+            if time_s > start_s and not any(
+                each.sent_at_s < start_s and time_s < each.last_token_at_s for each in served
+            ):
+                yield start_s, time_s
+            start_s = None
+
+
 def list_unrevoked_requests(history: History) -> list[Request]:
     """Return the requests that ended before their model was revoked, if it was."""
     times_s = _get_revocation_times_s(history)
@@ -152,6 +199,8 @@ CHECKERS: dict[str, Callable[[History], Findings]] = {
     "P5": check_credit,
     "answers": check_answers,
     "recovery": check_recovery,
+    "hangs": check_hangs,
+    "health": check_health,
 }
 
 

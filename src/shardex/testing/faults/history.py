@@ -101,6 +101,14 @@ class Incident(Event):
     description: str
 
 
+class HealthSample(Event):
+    """A gateway's answer to GET /v1/status, which was sent at `time_s`."""
+
+    api_url: str
+    time_s: float
+    state: str
+
+
 class Revoked(Event):
     manifest_ids: list[str]
     acknowledged_at_s: float
@@ -197,6 +205,7 @@ _decoder = msgspec.json.Decoder(
     | Request
     | Fault
     | Incident
+    | HealthSample
     | Revoked
     | BlockProbe
     | CacheScan

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import random
 import time
@@ -16,12 +17,14 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import ClusterDescription
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
 from shardex.model.standin import CONTEXT_LENGTH
+from shardex.tasks import run_periodically, run_together
 from shardex.testing.faults import history
 from shardex.testing.faults.history import Model, RecordEvent, Request
 from shardex.testing.workloads import Arrival, create_request_body, generate_arrivals
 
 REQUEST_TIMEOUT_S = 120.0
 QUERY_TIMEOUT_S = 60.0
+HEALTH_INTERVAL_S = 2.0
 CHECK_DRAIN_TIMEOUT_S = 60.0
 MAX_OPEN_REQUEST_COUNT = 4096  # Further arrivals are recorded as failed, unsent.
 LOOKUP_CONCURRENCY = 16
@@ -84,6 +87,20 @@ class Recorder:
                 is_revoked = self.revoked_models and (not self.models or generator.random() < _REVOKED_SHARE)
                 model = generator.choice(self.revoked_models[-2:] if is_revoked else self.models)
                 self._start_request(model, arrival, generator, next(arrival_indexes) % _BUFFERED_INTERVAL > 0)
+
+    async def record_health(self) -> None:
+        """Sample every gateway's health until cancelled."""
+
+        async def record_sample(api_url: str) -> None:
+            sent_at_s = time.time()
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with asyncio.timeout(HEALTH_INTERVAL_S), self._session.get(f"{api_url}/v1/status") as response:
+                    if response.status == 200:
+                        state = (await response.json())["health"]["state"]
+                        self._record_event(history.HealthSample(api_url, sent_at_s, state))
+
+        samplers = (functools.partial(record_sample, api_url) for api_url in self._api_urls)
+        await run_together(*(run_periodically(sampler, HEALTH_INTERVAL_S) for sampler in samplers))
 
     async def start_long_streams(self, generator: random.Random) -> list[str]:
         """Start streams that a fault can interrupt. Return the member IDs of their likely route, by block."""

@@ -110,6 +110,7 @@ class _Run:
         await run_together(
             self._apply_faults(schedule),
             recorder.send_load(self._options.rate_per_s, self._options.seed, self._options.workload_name),
+            recorder.record_health(),
             observe_nodes(cluster.cluster_path, directories, self._record_observation),
             record_downloads(cluster.cluster_path, lambda: recorder.models, self._record_event),
             run_periodically(self._injector.restart_exited_nodes, 1.0),
