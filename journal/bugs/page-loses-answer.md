@@ -11,8 +11,10 @@ waits or reconnects. If no gateway answers, it says so, bounds the cost, links t
 
 **Rejected.** Calling the other gateways' own URLs. The page's `Content-Security-Policy` allows only its own origin, and would have to list them.
 
-**Remains.** At one gateway's own URL, the answer ends if that gateway also schedules it, or stays down for 30 s.
+**Open.** At one gateway's own URL, the answer ends if that gateway also schedules it, or stays down for 30 s. Every try after a 421 would reach the same gateway, so the page asks for none.
+
+**Left to try.** List the gateways' URLs in the `Content-Security-Policy`, and resume there. The browser must then trust each one's certificate.
 
 **Cost.** One request for `/v1/gateways` per refresh of the accounts, and one round trip per 421.
 
-**Tests.** `tests/e2e/test_status_page_failover.py`, which kills real gateways.
+**Tests.** `tests/e2e/test_status_page_failover.py`, which kills real gateways. Its expected failure, `test_answer_at_the_url_of_its_scheduler_outlives_a_restart`, shows what is open.

@@ -256,6 +256,20 @@ async def test_held_stream_avoids_the_gateway_of_its_scheduler_unless_no_other_a
         assert frontend.api._links.remote_stream_count - initial_count == remote_count
 
 
+async def test_client_that_resumes_by_itself_is_redirected_from_its_scheduler(monkeypatch, gateways, session):
+    scheduler, frontend, _ = gateways
+    await register_gateway(frontend)
+    monkeypatch.setattr("shardex.proxy.upstream.may_use_url", lambda *_: False)
+    for gateway, is_held, expected_status in [(frontend, True, 200), (scheduler, True, 421), (scheduler, False, 200)]:
+        headers = EventJoiner(is_held).get_headers() | {"Shardex-Redirect": "1"}
+        async with (
+            serve_proxy(ClusterDescription([gateway.url]), API_KEYS["alice"], 0) as url,
+            session.post(url + PATH, json=BODY, headers=headers) as response,
+        ):
+            await response.read()
+            assert response.status == expected_status
+
+
 @contextlib.asynccontextmanager
 async def connect_to_handler(handle_post):
     """Yield a client of a server that stands for a reverse proxy in front of the gateways."""

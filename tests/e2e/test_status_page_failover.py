@@ -142,3 +142,18 @@ async def test_page_at_a_lost_gateway_states_the_cause_the_cost_and_the_next_ste
     # The gateway may have died before it acknowledged a token, and then there is no record.
     await expect(footer).to_contain_text(re.compile(r"([\d,]+ credit|no charge is recorded so far) · balance"))
     await expect(footer).not_to_contain_text("not known")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="page-loses-answer")
+async def test_answer_at_the_url_of_its_scheduler_outlives_a_restart(cluster, page):
+    (url, gateway), _ = (await list_gateways(cluster)).items()
+    footer = page.locator("#transcript small")
+    await open_page(page, url, cluster)
+    await send_message(page, "Hello", 8000)
+    await expect(page.locator(".assistant")).not_to_be_empty()
+    os.kill(gateway.pid, signal.SIGKILL)
+    await expect(page.locator("#chat-notice")).to_have_text("The connection was lost. Reconnecting…")
+    await cluster.restart_node(gateway)
+    await expect(footer).to_be_visible(timeout=3 * TIMEOUT_MS)
+    if "cut off at the token limit" not in (text := await footer.inner_text()):
+        pytest.fail(f"the answer is incomplete: {text}")

@@ -376,6 +376,7 @@ OBJECT = {"type": "object", "properties": {"x": STRING, "n": INTEGER}}
         {**OBJECT, "if": {"required": ["y"]}, "then": {"properties": {"x": {"type": "null"}}}},
         {**OBJECT, "anyOf": [{"required": ["x"]}, {"properties": {"x": {"type": "null"}}}]},
         {"patternProperties": {"[" * 200: STRING}, "properties": {"n": INTEGER}},
+        {"patternProperties": {r"\p{nv=inf}": STRING}, "properties": {"n": INTEGER}},
         {
             "oneOf": [
                 {"properties": {"kind": {"const": "count"}, "x": INTEGER, "n": STRING}},

@@ -17,7 +17,7 @@ from shardex.cluster.description import ClusterDescription
 from shardex.errors import ShardexError, TooLargeError, UnavailableError
 from shardex.gateway.frontend.access import get_api_key
 from shardex.gateway.frontend.errors import ForeignOriginError, create_error_response, encode_error_event
-from shardex.gateway.frontend.event_ids import HOLD_HEADER, LAST_EVENT_ID_HEADER
+from shardex.gateway.frontend.event_ids import HOLD_HEADER, LAST_EVENT_ID_HEADER, REDIRECT_HEADER
 from shardex.gateway.frontend.parameters import MAX_BODY_SIZE_BYTES
 from shardex.gateway.frontend.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY
 from shardex.gateway.frontend.slow_answers import send_when_answered
@@ -69,6 +69,8 @@ class Proxy:
         api_key = get_api_key(request)
         api_key = self._api_key if not api_key or api_key == PLACEHOLDER_KEY else api_key
         headers = {name: request.headers[name] for name in _REQUEST_HEADERS if name in request.headers}
+        if HOLD_HEADER in headers and REDIRECT_HEADER in request.headers:  # Otherwise the proxy handles each 421.
+            headers[REDIRECT_HEADER] = request.headers[REDIRECT_HEADER]
         return headers | {"Authorization": f"Bearer {api_key}"}
 
 

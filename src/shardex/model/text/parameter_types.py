@@ -12,7 +12,6 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import msgspec
-import regex
 
 from shardex.model.text.tool_arguments import compile_pattern
 
@@ -156,5 +155,5 @@ def _search_pattern(pattern: str, key: str) -> bool | None:
         return None
     try:
         return compile_pattern(pattern).search(key, timeout=_PATTERN_TIMEOUT_S) is not None
-    except (regex.error, ValueError, RecursionError, TimeoutError):
+    except Exception:  # Besides its own error, `regex` raises those of its parser, such as OverflowError.
         return None
