@@ -14,7 +14,7 @@ at most 20 records per second and gateway.
 **Second fix.** A front end that survives its scheduler pays for the rest with a [close](../closes.md).
 
 **The first fix was then removed,** because its records were a third of all: 2.89 per `full` request instead of 1.92. A stream is recorded every 25 s again. Its cost is that a gateway
-which is both halves of a stream, as in a co-op with one gateway, again leaves up to 25 s unpaid, as release 066d9f5 did.
+which is both halves of a stream, as in a co-op with one gateway, again leaves up to 25 s unpaid, where release 066d9f5 left 1 s at an idle gateway.
 
 **Remainder, and why it cannot be closed.** If the front end is lost, so is the knowledge of what it sent since its last acknowledgement, or, with its scheduler, since the last record. Sending and recording are two writes, and a
 crash can fall between them:
