@@ -8,4 +8,4 @@
 
 **Cost.** The stream of a nearly empty account pauses until the close is durable.
 
-**Test.** `tests/gateway/test_credit_schedules.py` checks the limit, and a mutant without the fix failed it. There is no directed test.
+**Test.** `tests/gateway/test_continuation_credit.py`, which fails if the earlier parts cost nothing. `tests/gateway/test_credit_schedules.py` also checks the limit.

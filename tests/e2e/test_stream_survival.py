@@ -143,6 +143,24 @@ async def test_interrupt_ends_the_streams_of_a_stopping_gateway(start_slow_clust
     assert await get_spent_credit(cluster) > BLOCK_COUNT * len(PROMPT)
 
 
+async def test_interrupt_fails_the_requests_of_a_stopping_front_end_that_is_not_their_scheduler(start_slow_cluster):
+    cluster = await start_slow_cluster(BLOCK_COUNT, 2)
+    scheduler_ids = {row.scheduler_id for row in cluster.registry.partitions.rows.values()}
+    gateways = dict(zip(cluster.description.api_urls, cluster.list_nodes(Role.GATEWAY), strict=True))
+    (url,) = [url for url, node in gateways.items() if node.id not in scheduler_ids]
+    async with create_client(cluster, url) as client:
+        body = {"model": "standin-0", "prompt": PROMPT, "max_tokens": 8000, "extra_body": {"ignore_eos": True}}
+        response = asyncio.create_task(client.completions.create(**body))
+        stream = await start_stream(client, 8000)
+        os.kill(gateways[url].pid, signal.SIGTERM)
+        assert not (await asyncio.wait([stream, response], timeout=1))[0]
+        os.kill(gateways[url].pid, signal.SIGINT)
+        with pytest.raises(openai.APIError, match="stopping"):
+            await stream
+        with pytest.raises(openai.APIStatusError, match=r"503.*stopping"):
+            await response
+
+
 async def test_streams_continue_when_all_gateways_of_their_model_are_killed(start_slow_cluster):
     cluster = await start_slow_cluster(6 * BLOCK_COUNT, 3)
     scheduler_ids = {row.scheduler_id for row in cluster.registry.partitions.rows.values()}

@@ -120,6 +120,15 @@ class Attempts:
         indices = set(map(self.get_scheduler_index, self.list_attempts(exchange)))
         return gateway_index in indices or not indices
 
+    def is_last_attempt_interrupted(self, exchange: Exchange, outages: Sequence[Outage]) -> bool:
+        """Return whether an outage of that attempt's scheduler, or of the store, overlaps the rest of `exchange`."""
+        last = max(self.list_attempts(exchange), key=lambda each: each.started_at_s, default=None)
+        return any(
+            each.overlaps(last.started_at_s if last else exchange.started_at_s, exchange.ended_at_s)
+            for each in outages
+            if last is None or each.gateway_index in (None, self.get_scheduler_index(last))
+        )
+
     def check_seeds(self, report: Report) -> None:
         report.check_violations(
             f"P4: none of {len(self._attempts)} attempts computes a step once its seed is public",

@@ -33,11 +33,9 @@ def excuse_missing_jobs(exchanges: Sequence[Exchange], attempts: Attempts, outag
     for exchange in exchanges:
         indices = {each.gateway_index for each in outages if each.overlaps(exchange.started_at_s, exchange.ended_at_s)}
         # Without the store, the scheduler's lease expires.
-        exchange.has_lost_scheduler = any(
-            index is None or attempts.may_have_scheduled(exchange, index) for index in indices
-        )
+        has_lost_scheduler = any(index is None or attempts.may_have_scheduled(exchange, index) for index in indices)
         may_have_reconnected = len(exchange.connections) > 1 or exchange.gateway_index == PROXY_INDEX
-        exchange.may_omit_jobs = exchange.has_lost_scheduler and may_have_reconnected
+        exchange.may_omit_jobs = has_lost_scheduler and may_have_reconnected
 
 
 def _find_excused_tokens(exchange: Exchange, attempts: Attempts, outages: Sequence[Outage]) -> set[int]:

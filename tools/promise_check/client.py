@@ -54,7 +54,7 @@ class Exchange:
     client_fault: str = ""  # How the client broke its own connection, if it did.
     unread_token_count: int = 0  # Those that had arrived in the buffers of a connection that the client closed.
     may_omit_jobs: bool = False  # `jobs` may be null, because it lost both its scheduler and its connection.
-    has_lost_scheduler: bool = False  # Its continuation reserves credit again.
+    has_lost_scheduler: bool = False  # In its last attempt, so a continuation had to reserve credit again.
     context_length: int = 0  # If set, the answer must end at this total length, before `max_tokens`.
     may_exhaust_credit: bool = False  # The answer may end at the end of a reservation.
     excused_token_count: int = 0  # So many tokens may be unpaid, because their front end crashed.

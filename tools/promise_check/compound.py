@@ -9,6 +9,7 @@ import collections
 import contextlib
 import dataclasses
 import functools
+import itertools
 import json
 import random
 import signal
@@ -27,7 +28,7 @@ from promise_check.coop import Coop, Json, send_signal, wait_until
 from promise_check.faults import run_load_until_convicted
 from promise_check.history import check_convictions, check_history, fetch_block_counts, fetch_records, wait_for_checks
 from promise_check.report import Report
-from promise_check.resuming import ClientFault, ResumingRequest
+from promise_check.resuming import RESUME_TIMEOUT_S, ClientFault, ResumingRequest
 from promise_check.revocation import REVOCATION_TIMEOUT_S, check_revoked_model
 
 GATEWAY_COUNT = 8
@@ -264,6 +265,7 @@ class _Scenario:
         excuse_missing_jobs(exchanges, attempts, self.outages)
         for stream in streams:
             stream.may_exhaust_credit = stream.api_key not in (self.api_keys["alice"], self.api_keys["bob"])
+            stream.has_lost_scheduler = attempts.is_last_attempt_interrupted(stream, self.outages)
         periods = [(each.started_at_s, each.ended_at_s) for each in self.outages]
         await check_history(report, client, cheater_ids, gateway_outages=periods, records=records)
         check_stream_charges(report, streams, records, self.outages)
@@ -316,6 +318,17 @@ class _Scenario:
         has_two_faults = len(lost_indices) + bool(exchange.client_fault) > 1
         return "lost both halves" if was_detached and has_lost_scheduler and has_two_faults else "FAILED"
 
+    def _measure_gap_s(self, exchange: Exchange) -> float:
+        """Return the longest time from the end of a stream's connection, or of a store outage, to the next one."""
+        gaps_s = [0.0]
+        for previous, following in itertools.pairwise(exchange.connections):
+            period_s = previous.ended_at_s, following.started_at_s
+            ends_s = [
+                each.ended_at_s for each in self.outages if each.gateway_index is None and each.overlaps(*period_s)
+            ]
+            gaps_s.append(following.started_at_s - max(ends_s, default=previous.ended_at_s))
+        return max(gaps_s)
+
     def _check_availability(self, exchanges: list[Exchange], attempts: Attempts) -> None:
         for name, (started_at_s, ended_at_s) in self.fault_periods.items():
             running = [
@@ -334,6 +347,10 @@ class _Scenario:
         self.report.check_violations(
             "a stock request fails only with its front end, and a resuming one only with its scheduler too",
             collections.Counter((each.is_resuming, each.status, each.error[:120]) for each in failed).most_common(),
+        )
+        self.report.check_violations(
+            f"a stream resumes within {RESUME_TIMEOUT_S} s, apart from outages of the store",
+            [(each.request_id, gap_s) for each in exchanges if (gap_s := self._measure_gap_s(each)) > RESUME_TIMEOUT_S],
         )
         complete = [each for each in exchanges if each.is_complete]
         resumed_count = sum(len(each.connections) > 1 for each in complete)
