@@ -15,8 +15,8 @@ from shardex.trust.identity import Role
 class ControlPlane:
     def __init__(self, directory, coordinator_count):
         self.directory = directory
-        allocator = PortAllocator()
-        self.ports = [allocator.allocate_port() for _ in range(coordinator_count)]
+        self._allocator = PortAllocator()  # Its ports stay reserved only while it exists.
+        self.ports = [self._allocator.allocate_port() for _ in range(coordinator_count)]
         self.store_path = directory / "store.sqlite"
         addresses = [f"127.0.0.1:{port}" for port in self.ports]
         self.operator = Operator.create(directory / "operator", addresses, f"sqlite://{self.store_path}")

@@ -19,7 +19,8 @@ def test_storm_survives_tampering_stalling_crashes_and_the_loss_of_its_origin(tm
 
 
 def test_storm_accepts_joiners_from_another_command(tmp_path):
-    port = PortAllocator().allocate_port()
+    allocator = PortAllocator()  # Its ports stay reserved only while it exists.
+    port = allocator.allocate_port()
     arguments = ["--controller", f"127.0.0.1:{port}", "--secret", "test", "--joiners", "2", "--data-dir", tmp_path]
     with start_shardex("bench", "storm-joiners", *arguments) as remote:
         report = run_storm(tmp_path, "--joiners", "3", "--remote-joiners", "2", "--port", port, "--secret", "test")

@@ -185,7 +185,8 @@ async def test_copies_of_a_silent_replica_are_replaced(plane, monkeypatch):
 
 
 async def test_replica_in_a_new_directory_replaces_the_earlier_id_of_its_address(plane):
-    port = PortAllocator().allocate_port()
+    allocator = PortAllocator()  # Its ports stay reserved only while it exists.
+    port = allocator.allocate_port()
     await plane.start_replica("a", listen_port=port)
     await plane.start_replica("b")
     expected_names = list_shard_names(await plane.publish())

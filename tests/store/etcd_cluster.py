@@ -19,11 +19,11 @@ from shardex.store.server.provisioning import create_store_cluster
 from tests.support import COMMAND, skip_missing_dependency
 
 START_TIMEOUT_S = 90
+_SHARED_ALLOCATOR = PortAllocator()  # Its ports stay reserved only while it exists.
 
 
 def find_free_ports(count):
-    allocator = PortAllocator()
-    return [allocator.allocate_port() for _ in range(count)]
+    return [_SHARED_ALLOCATOR.allocate_port() for _ in range(count)]
 
 
 def require_etcd():

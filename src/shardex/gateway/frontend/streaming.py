@@ -103,7 +103,8 @@ class EventStream:
         try:
             await self._wakeup.wait()
             if not self._queue:
-                await task
+                if task.done() or not self._error:  # Otherwise it may wait for the events that an abort has dropped.
+                    await task
                 if self._error:
                     raise self._error
             self._schedule_keepalive(KEEPALIVE_INTERVAL_S)
