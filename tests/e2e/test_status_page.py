@@ -459,6 +459,37 @@ async def test_chat_errors_name_the_model_once_and_a_next_step(cluster, pages):
         assert re.findall("standin-1|_id|_index|hold", await footer.inner_text()) == ["standin-1"]
 
 
+@pytest.mark.parametrize(
+    ("statuses", "expected_text"),
+    [
+        ([503, 503, 503, 502], "abstandin-1: finished"),
+        ([503, 502, 502], "the answer is incomplete"),
+        ([503] * 7 + [502], "the answer is incomplete"),
+    ],
+)
+async def test_resume_timeout_restarts_at_each_refusal(cluster, pages, statuses, expected_text):
+    """Each chat request advances the clock by 20 s."""
+    page, errors = pages[0], {502: "", 503: {"error": {"message": "no store", "code": "unavailable"}}}
+    await page.evaluate("""
+        const originalFetch = fetch;
+        let timeMs = Date.now();
+        Date.now = () => timeMs;
+        window.fetch = (path, options) => {
+          timeMs += path.endsWith("completions") ? 20000 : 0;
+          return originalFetch(path, options);
+        };
+        0
+    """)
+    first, last = encode_stream(["a"]) + "id: 0:1.a\n\n", encode_stream(["b"], shardex={"jobs": []})
+    refusals = [(status, errors[status]) for status in statuses]
+    await script_responses(page, "**/v1/chat/completions", (200, first), *refusals, (200, last))
+    await enter_key(page, cluster.description.api_key)
+    await page.select_option("#chat-model", "standin-1")
+    await send_message(page, "Hello")
+    await expect(page.locator("#transcript small")).to_be_visible()
+    assert expected_text in await page.text_content(".assistant")
+
+
 async def test_health_is_not_green_without_a_model(pages):
     async def change_status(route):
         health = {"state": "ok", "description": "The services are running, but no model is published.", "problems": []}

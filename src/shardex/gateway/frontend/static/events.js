@@ -3,7 +3,7 @@
 import { callApi, ConnectionError, sleep } from "./common.js";
 import { mayReachOtherGateways } from "./gateways.js";
 
-const RESUME_TIMEOUT_MS = 30000;
+const RESUME_TIMEOUT_MS = 30000; // Since a gateway last answered.
 const OUTAGE_TIMEOUT_MS = 150000; // While a gateway answers 429 or 503.
 const RETRY_DELAY_MS = 500;
 const SILENCE_TIMEOUT_MS = 25000; // A gateway sends a comment every 10 s.
@@ -75,13 +75,14 @@ const joinEventIds = (eventIds) => [...eventIds.values()].join(",");
 
 async function resumeResponse(path, options, eventIds) {
   if (eventIds.size === 0) return openResponse(path, options, { "Last-Event-ID": "start" }, NEW_HEADERS_TIMEOUT_MS);
-  for (const startMs = Date.now(); ; await sleep(RETRY_DELAY_MS)) {
+  for (let startMs = Date.now(), answeredAtMs = startMs; ; await sleep(RETRY_DELAY_MS)) {
     try {
       return await openResponse(path, options, { "Last-Event-ID": joinEventIds(eventIds) }, RESUMED_HEADERS_TIMEOUT_MS);
     } catch (error) {
       const isDisconnected = error instanceof ConnectionError;
       if (options.signal.aborted || !(isDisconnected || [429, 503].includes(error.status))) throw error;
-      if (Date.now() - startMs < (isDisconnected ? RESUME_TIMEOUT_MS : OUTAGE_TIMEOUT_MS)) continue;
+      if (!isDisconnected) answeredAtMs = Date.now();
+      if (Date.now() < Math.min(answeredAtMs + RESUME_TIMEOUT_MS, startMs + OUTAGE_TIMEOUT_MS)) continue;
       throw Object.assign(isDisconnected ? new ConnectionError(LOST_CONNECTION_MESSAGE) : error, { isFinal: true });
     }
   }
