@@ -53,7 +53,8 @@ A schedule has 24 clients and 40 s of cuts, resets, pauses, kills, convictions a
 | de4456cf, with five of the harness's lines adapted | 24 | 5: two joined samples in one, and unpaid tokens in four |
 | While the rule was written | About 600 | [Two closes with one seal](bugs/two-closes-share-one-seal.md), [a charge that stayed provisional](bugs/paid-answer-is-charged-again.md), a lookup that omitted a subsidy, and an unretrieved exception |
 | Afterwards | 720 | 1, in which the checker took two generations with one seed for one. A front end that had not learned its request ID started the choice again, on a connection that the client kept open beside a new one. It paid for both. |
-| After that review's fixes | 300 | 2. The checker missed a choice's error on an earlier connection. With seed 3003, the treasury paid 48 credit without a crash, which was not traced. |
+| After that review's fixes | 300 | 2. The checker missed a choice's error on an earlier connection. With seed 3003, the treasury [paid for an unsent answer](bugs/treasury-pays-unsent-answer.md). |
+| After that fix | 240 | 0 |
 
 Random faults alone did not find the mutant that lets any front end continue. It needed clients that leave a connection open, and a cut at the moment when they move. The search for two mutants was in CI at first, but any change of timing moved their seeds, and it then took minutes.
 It missed five bugs that a model-run review found on real processes, in repeats of paid answers, limited keys with several choices, and slow readers.
@@ -62,3 +63,4 @@ Two of its rules were relaxed after they flagged stated bounds: tokens are unpai
 It has no tool calls, slow readers, member's checks or refunds, and it does not bound the tokens that a killed front end leaves unpaid.
 
 **Real processes.** Two runs of the recorded load had 62 faults and 3,223 requests, the second with tools, schemas, Responses and Messages. Their independent checker found no violation. Both preceded that review's fixes.
+The review's three runs had 53 faults and 3,018 requests, and no violation either. The last followed its first five fixes, and crashes left tokens of 10 streams unpaid, all within the stated bounds.

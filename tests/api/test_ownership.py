@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 import asyncio
+import collections
 import json
 from unittest import mock
 
@@ -18,7 +19,8 @@ from shardex.gateway.streams import messages
 from shardex.ledger.ownership import close_part, create_ownership
 from shardex.ledger.records import RequestRecord
 from shardex.proxy.events import EventJoiner
-from tests.api.harness import BLOCK, MEMBER_ID, wait_for_link
+from shardex.registry.coverage import Coverage
+from tests.api.harness import BLOCK, MEMBER_ID, register_scheduler, wait_for_link
 from tests.api.test_billing import BODY, exchange, read_net_credits, uses_tls  # noqa: F401
 from tests.api.test_holds import (  # noqa: F401
     COMPLETION,
@@ -146,6 +148,46 @@ async def test_paid_answer_is_not_generated_again_if_its_attachment_fails(exchan
     with mock.patch.object(Owners, "update_ownership", side_effect=UnavailableError("no store")):
         assert "error" in await read_answer(exchange, session, joiner)
     assert (await read_answer(exchange, session, joiner))["id"] == answer["id"] and len(exchange.attempts) == 1
+
+
+async def read_scripted_answer(session, gateway, joiner):
+    async with post_request(session, gateway, PATH, COMPLETION | {"stream": False}, joiner) as response:
+        joiner.interrupt_response()
+        return await response.json()
+
+
+async def test_paid_answer_is_found_after_its_scheduler_has_lost_the_model(gateways, session):
+    (scheduler, first, second), joiner = gateways, EventJoiner()
+    scheduler.engine.scripts = [[501], [601]]
+    answer = await read_scripted_answer(session, first, joiner)
+    with mock.patch.object(Coverage, "count_chains", return_value={}):
+        assert await read_scripted_answer(session, second, joiner) == answer | {"created": mock.ANY}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent-scheduler-hides-paid-answer: it starts again")
+async def test_paid_answer_is_not_generated_again_while_its_scheduler_is_silent(gateways, session):
+    (scheduler, first, second), joiner = gateways, EventJoiner()
+    scheduler.engine.scripts = second.engine.scripts = [[501], [601]]
+    await read_scripted_answer(session, first, joiner)
+    second.engine.has_chain = True
+    await register_scheduler(second, scheduler.engine.requests[0].manifest)
+    with mock.patch.object(await wait_for_link(second, scheduler), "is_answering", lambda: False):
+        await read_scripted_answer(session, second, joiner)
+    assert not second.engine.requests
+
+
+async def test_charge_of_an_unsent_answer_is_reversed_if_its_scheduler_never_learns_that(
+    monkeypatch, exchange, registry, session, closer
+):
+    monkeypatch.setattr(Delivery, "confirm_choices", lambda _: exchange.link._channel.close())
+    with drop_messages(exchange.link._channel, messages.CloseStream):
+        monkeypatch.setattr(exchange.link, "unconfirmed_closes", collections.deque(maxlen=0))
+        await read_answer(exchange, session, EventJoiner(is_held=False))
+
+    async def is_free():
+        return await read_net_credits(exchange, registry) == (0, 0)
+
+    await wait_until(is_free)
 
 
 async def test_paid_answer_that_is_repeated_after_a_conviction_costs_no_honest_job_twice(

@@ -3,7 +3,8 @@
 - A hold's ID derives from the account and the client's key, so no other account can find or release it.
 - Its digest covers the route, the body and the manifest. So a replay is decoded as the first response was.
 - The event IDs name each choice's generation and scheduler, and the store names its last part if it was interrupted.
-  If a stream is at neither, or has no ID yet, all the model's schedulers are asked.
+  If a stream is at neither, or has no ID yet, all the model's schedulers are asked. A hold outlives the move of a
+  partition, so the other gateways are asked too, before a choice starts again.
 - This only selects a hold. Its scheduler decides in the store whether the attachment wins; see `ledger.ownership`.
 - A choice that the client has no event of simply starts again. Any other needs its hold.
 - A stream does not survive the loss of both its halves. So a client that takes redirections leaves a front end at its
@@ -162,9 +163,11 @@ class HoldFinder:
         )
         named_ids = {each for each in self._list_gateway_ids() if each.startswith(prefixes)}
         silent_ids = await self._ask_schedulers(held, named_ids, add_holds)
+        other_ids = {self._node.node_id, *self._coverage.count_chains(manifest)} - named_ids
         if not add_holds([]):
-            other_ids = {self._node.node_id, *self._coverage.count_chains(manifest)} - named_ids
             await self._ask_schedulers(held, other_ids, add_holds)
+        if indexes - cursor.positions.keys() - held.holds.keys():
+            await self._ask_schedulers(held, self._list_gateway_ids() - named_ids - other_ids, add_holds)
         durations_s = (each.part.attached_duration_s for each in held.holds.values())
         held.is_contested = any(each is not None and each < get_monotonic_s() - received_at_s for each in durations_s)
         if indexes & cursor.positions.keys() <= held.holds.keys():

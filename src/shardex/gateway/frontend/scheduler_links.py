@@ -11,7 +11,7 @@
   stops charging for them.
 - A stream that ends without its record is closed by this gateway, unless its scheduler confirms the record first.
   A held one may run for long without this front end, so its close begins only with its result or a lost connection.
-- Only the front end knows that a buffered answer was sent. If the scheduler does not record that, this gateway does.
+- Only the front end knows whether a buffered answer was sent. Unless the scheduler records that, this gateway does.
 """
 
 import asyncio
@@ -93,6 +93,7 @@ class _SentAnswer(NamedTuple):
     ended_at_s: float  # Of its record.
     sent_at_s: float
     sequence: int  # Of the last heartbeat before its close.
+    unsent: Checkpoint | None  # Set if the answer was not sent after all, so that its charge must be reversed.
 
 
 class SchedulerLink:
@@ -276,16 +277,22 @@ class SchedulerLink:
         if not self.is_local:
             self.unconfirmed_closes.append((self._sequence, message))
 
-    def watch_charge(self, record: RequestRecord, opened_at_s: float) -> None:
+    def watch_charge(self, record: RequestRecord, opened_at_s: float, unsent: Checkpoint | None) -> None:
+        answer = _SentAnswer(record.request_id, record.ended_at_s, get_monotonic_s(), self._sequence, unsent)
         if self._channel is None or opened_at_s < self._connected_at_s:  # The scheduler may have restarted.
-            self._scheduler.confirm_charge(record.request_id)
+            self._resolve_charge(answer)
         elif not self.is_local:
-            answer = _SentAnswer(record.request_id, record.ended_at_s, get_monotonic_s(), self._sequence)
             self._sent_answers.append(answer)
 
     def _confirm_charges(self, min_age_s: float = 0.0) -> None:
         while self._sent_answers and self._sent_answers[0].sent_at_s <= get_monotonic_s() - min_age_s:
-            self._scheduler.confirm_charge(self._sent_answers.popleft().request_id)
+            self._resolve_charge(self._sent_answers.popleft())
+
+    def _resolve_charge(self, answer: _SentAnswer) -> None:
+        if answer.unsent:
+            start_task(self._scheduler.close_stream(answer.unsent))
+        else:
+            self._scheduler.confirm_charge(answer.request_id)
 
     def handle_connect(self, channel: Channel) -> None:
         if self._channel:

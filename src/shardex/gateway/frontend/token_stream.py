@@ -38,7 +38,7 @@ class Link(Protocol):
 
     def send_close(self, message: messages.CloseStream) -> None: ...
 
-    def watch_charge(self, record: RequestRecord, opened_at_s: float) -> None: ...
+    def watch_charge(self, record: RequestRecord, opened_at_s: float, unsent: Checkpoint | None) -> None: ...
 
     def expect_earlier_record(self, stream_id: int) -> asyncio.Future[RequestRecord | None]: ...
 
@@ -170,6 +170,10 @@ class TokenStream:
         sent_count = max(self.sink.sent_count, self._inherited_count)
         if not (self._has_lost_charge or (attempts and sent_count > paid_count)):
             return None
+        return self._create_checkpoint(attempts, sent_count)
+
+    def _create_checkpoint(self, attempts: list[AttemptCheckpoint], sent_count: int) -> Checkpoint:
+        choice = self.choice
         return Checkpoint(
             self._request_id,
             self._process_id,
@@ -434,5 +438,8 @@ class TokenStream:
             self.stream_id, self.sink.sent_count, is_delivered, self._has_lost_client, is_interrupted
         )
         self._link.send_close(close)
-        if is_delivered and self.sink.is_buffered and self.record:
-            self._link.watch_charge(self.record, self.opened_at_s)
+        if self.sink.is_buffered and (record := self.record):
+            if is_delivered:
+                self._link.watch_charge(record, self.opened_at_s, None)
+            elif record.is_provisional and not self.choice.may_be_sent:
+                self._link.watch_charge(record, self.opened_at_s, self._create_checkpoint([], 0))
