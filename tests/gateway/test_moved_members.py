@@ -414,6 +414,21 @@ async def test_screeners_of_another_scheduler_are_all_used_and_backed_off_there(
 
 
 @simulate
+async def test_replica_judges_a_job_whose_screener_exceeds_the_deadline_of_that_screen(harness, gateway):
+    other = await harness.start_gateway("other")
+    member_ids, _ = await add_screeners(harness, other, MIN_SCREENER_COUNT)
+    call = mock.Mock(
+        side_effect=lambda *_: asyncio.sleep(1000)
+    )  # Earlier calls have extended the transport's deadline.
+    for member_id in member_ids:
+        other.directory.get_member(member_id).connection.call = call
+    with mock.patch("shardex.gateway.scheduler.auditing.checker.is_admissible"):
+        await (await gateway.open_request()).commit_record(10, "b", disposition=Disposition.SCREEN)
+        await asyncio.sleep(2 * screens.MIN_SCREEN_TIMEOUT_S)
+    assert harness.judged_jobs == [("b", 10)] and call.call_count == 1
+
+
+@simulate
 async def test_replica_judges_the_job_unless_eight_screeners_are_present(harness, gateway):
     other = await harness.start_gateway("other")
     member_ids, asked_ids = await add_screeners(harness, other, MIN_SCREENER_COUNT)

@@ -21,7 +21,7 @@ from shardex.chain.checks import FetchEdge, RunScreen, SignReceipt
 from shardex.chain.messages import ReleaseJobs
 from shardex.chain.spool import Spool
 from shardex.clock import get_monotonic_s
-from shardex.errors import NoRouteError, ShardexError, UnavailableError
+from shardex.errors import NoRouteError, ShardexError, TooLargeError, UnavailableError
 from shardex.gateway.scheduler.auditing.gateway_connections import GatewayConnections
 from shardex.gateway.scheduler.auditing.locations import MemberLocations
 from shardex.gateway.scheduler.edges import Edge, collect_edge
@@ -30,6 +30,7 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.records import MemberRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically, run_together
+from shardex.transport.calls import DEADLINE_BYTES_PER_S
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Message, Request
@@ -83,6 +84,20 @@ class BackOffMember(Message):
 def compute_fetch_timeout_s(size_bytes: int) -> float:
     """The transport does not count the time in which the transfer progresses, up to the call's deadline."""
     return FETCH_TIMEOUT_S + size_bytes / HEDGE_BYTES_PER_S
+
+
+async def _call_connected_member(
+    member: MemberState, request: MemberRequest, timeout_s: float, response_size_bytes: int
+) -> bytes:
+    """A screen holds another member's check open, so its screener's unanswered calls must not extend its deadline."""
+    if not isinstance(request, RunScreen):
+        return await member.call(request, timeout_s, response_size_bytes)
+    size_bytes = len(request.job.payload) + response_size_bytes
+    try:
+        async with asyncio.timeout(timeout_s + size_bytes / DEADLINE_BYTES_PER_S):
+            return await member.call(request, timeout_s, response_size_bytes)
+    except TimeoutError:
+        raise TooLargeError(f"member_id={member.member_id} is too slow for a screen of {size_bytes=}") from None
 
 
 def _is_online(member: MemberState, record: MemberRecord | None) -> bool:
@@ -143,7 +158,7 @@ class Relay:
         """Raise BetweenSchedulersError if no scheduler can ask `member`. Any other error is the member's fault."""
         if member.connection:  # One that has moved keeps its old session for a while.
             try:
-                return await member.call(request, timeout_s, response_size_bytes)
+                return await _call_connected_member(member, request, timeout_s, response_size_bytes)
             except UnavailableError:
                 if self._is_owned(member, await self._read_record(member)):
                     raise
@@ -284,7 +299,7 @@ class Relay:
         if member.is_unresponsive and isinstance(call.request, RunScreen):
             raise NoRouteError(f"member_id={call.member_id} is unresponsive")
         try:
-            return await member.call(call.request, call.timeout_s, call.response_size_bytes)
+            return await _call_connected_member(member, call.request, call.timeout_s, call.response_size_bytes)
         except UnavailableError as error:
             if self._is_owned(member, await self._read_record(member)):
                 raise NoRouteError(str(error)) from None

@@ -122,7 +122,7 @@ async def run_screen(
         try:
             request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
             evidence = await _call_screener(relay, screener, model, request, receipt, temporary_directory)
-        except TooLargeError:  # A second draw would favor colluders that offer more memory.
+        except TooLargeError:  # A second draw would favor colluders with more memory, or a faster link.
             break
         except ShardexError as error:
             pool_size -= isinstance(error, BetweenSchedulersError | NoRouteError)  # It was listed, but is absent.
