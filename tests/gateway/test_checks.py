@@ -98,6 +98,37 @@ async def test_pair_that_sends_its_edges_late_delays_other_checks_only_once(harn
 
 
 @simulate
+async def test_checks_of_a_member_run_concurrently_after_an_overdue_edge(harness, gateway):
+    harness.members[0].transfer_duration_s = harness.members[1].transfer_duration_s = 3
+    await gateway.run_request("b")
+    await asyncio.sleep(20)
+    harness.members[0].transfer_duration_s = harness.members[1].transfer_duration_s = 0
+    harness.verdict_delay_s = 5
+    for _ in range(10):
+        await gateway.run_request("b")
+    await asyncio.sleep(2 * harness.verdict_delay_s)
+    assert len(harness.judged_jobs) == 11 and not gateway.auditor.count_unresolved_checks()
+
+
+@simulate
+async def test_stalled_suspension_check_delays_no_other_check_of_its_member(harness, gateway):
+    with mock.patch.object(RouteEvidence, "estimate_memory_bytes", return_value=1 << 40):  # One check at a time.
+        harness.members[1].is_wrong = True
+        harness.withhold_edge(1)
+        harness.withhold_edge(2)
+        await gateway.run_request("c")
+        await asyncio.sleep(5)
+        harness.members[2].withheld_indices.clear()
+        await asyncio.sleep(40)
+        assert await harness.list_ids("disputes") == ["a", "b"]
+        harness.members[0].transfer_duration_s = harness.members[1].transfer_duration_s = 1000
+        await asyncio.sleep(100)
+        await gateway.run_request("c")
+        await asyncio.sleep(10)
+        assert not gateway.auditor.count_unresolved_checks()
+
+
+@simulate
 async def test_suspension_ends_when_a_slow_uplink_delivers_the_edge(harness, gateway):
     request = await suspend_pair(harness, gateway)
     assert (await harness.cooperative.reader.get_request(request.request_id)).tainted

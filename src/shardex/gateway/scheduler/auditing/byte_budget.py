@@ -9,6 +9,7 @@ from shardex.clock import get_monotonic_s
 from shardex.ledger.receipt import Receipt
 
 SEPARATION_DURATION_S = 600.0
+SEPARATE_BUDGET_SHARE = 0.5  # Of the shared budget, and in addition to it.
 
 
 class ByteBudget:
@@ -37,14 +38,16 @@ class ByteBudget:
 class EvidenceBudgets:
     """A member can stall the fetch of its edge until its deadline, which must not delay other members' checks.
 
-    So its checks leave the shared budget, and run one at a time, for SEPARATION_DURATION_S after an overdue edge.
-    Suspension checks always do.
+    So for SEPARATION_DURATION_S after an overdue edge, its checks use a second budget, in which each member may always
+    hold one reservation. Any short outage makes honest members' edges overdue, so that budget admits concurrent checks.
+    A suspension check fetches other members' edges too, and so shares neither budget.
     """
 
     def __init__(self, limit_bytes: int) -> None:
         self._separated_until_s: dict[str, float] = {}  # By member ID.
         self._shared = ByteBudget(limit_bytes)  # By manifest ID.
-        self._separate = ByteBudget(0)  # By member ID.
+        self._separate = ByteBudget(int(SEPARATE_BUDGET_SHARE * limit_bytes))  # By member ID.
+        self._suspensions = ByteBudget(0)  # Likewise.
 
     def record_overdue_edge(self, member_id: str) -> None:
         self._separated_until_s[member_id] = get_monotonic_s() + SEPARATION_DURATION_S
@@ -59,5 +62,6 @@ class EvidenceBudgets:
                 if not self._is_separated(receipt.member_id):
                     yield
                     return
-        async with self._separate.reserve_bytes(receipt.member_id, size_bytes):
+        budget = self._suspensions if is_suspension_check else self._separate
+        async with budget.reserve_bytes(receipt.member_id, size_bytes):
             yield

@@ -223,7 +223,8 @@ class CheckDriver:
 
     def _handle_overdue_edge(self, edge_index: int) -> None:
         self._set_pause(edge_index, True)
-        self._budgets.record_overdue_edge(self._receipt.member_id)
+        if not self.is_resolved:  # Otherwise its member may have been cleared.
+            self._budgets.record_overdue_edge(self._receipt.member_id)
 
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for index in self._route.list_holder_indices(edge_index):
