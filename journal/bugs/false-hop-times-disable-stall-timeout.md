@@ -4,7 +4,7 @@
 
 **Cause.** Each report moved the cost model by a bounded factor, but their number had no bound.
 
-**Fix.** A report counts only after half a chain's worth from other members. In a chain of four, one member then has at most a third of the weight, which moves the estimate by a factor of 2.
+**Fix.** A report counts only after half a chain's worth from other members. In a chain of four, one member then has at most a third of the weight, which moves the common factor by 2. Single terms [moved further](false-prompt-times-refuse-requests.md).
 
 | Option | Why not |
 |---|---|

@@ -352,6 +352,20 @@ def test_many_reports_of_one_member_move_the_cost_model_by_a_bounded_factor(mode
     assert 1 / 2.1 < costs.compute_step_s(1000) / step_s < 2.1
 
 
+@pytest.mark.parametrize("false_s", [1e-12, 1e9])
+@pytest.mark.parametrize(
+    "false_counts", [{"prompt_row_count": 1}, {"decode_row_count": 1, "cached_position_count": 10**9}]
+)
+def test_reports_of_a_single_term_do_not_move_the_cost_model(model, false_s, false_counts):
+    costs = CostModel(model.layout, DEADLINES)
+    step_s, prompt_s = costs.compute_step_s(1000), costs.chat_prompt.hop_s
+    report = HopTimes(compute_s=1000 * costs.compute_step_s(100), decode_row_count=1000, cached_position_count=10**5)
+    for index in range(500):
+        costs.record_report(str(index % 3), report)
+        costs.record_report("liar", HopTimes(compute_s=false_s, **false_counts))
+    assert (costs.compute_step_s(1000), costs.chat_prompt.hop_s) == pytest.approx((step_s, prompt_s), rel=0.01)
+
+
 def test_frame_takes_the_most_urgent_steps_and_the_others_follow_a_hop_later():
     queue = FrameQueue()
     assert [queue.add_step(start_s, start_s) for start_s in (0.05, 0.0, 0.08)] == [True, True, False]

@@ -67,7 +67,8 @@ class CostModel:
         self._corrections = [1.0] * len(self._initial_times_s)
         self._common_correction = 1.0
         self._report_count: float = _MIN_REPORT_COUNT
-        self._recent_reporters = collections.deque[Hashable](maxlen=layout.block_count // 2)  # Of the applied reports.
+        self._recent_reporters = collections.deque[Hashable](maxlen=layout.block_count // 2)  # Of the counted reports.
+        self._recent_reports = collections.deque[HopTimes](maxlen=layout.block_count // 4 * 2 + 1)
         self._update_times()
 
     def compute_step_s(self, position_count: int) -> float:
@@ -99,21 +100,29 @@ class CostModel:
         return timeout_s
 
     def record_report(self, member: Hashable, report: HopTimes) -> float:
-        """Correct the times by one member's report. Return its time divided by the predicted one.
+        """Count one member's report. Return its time divided by the predicted one.
 
-        Half a chain's reports must lie between two of one member. So its false ones are at most a third of those that
-        count in a chain of 4 blocks, which moves the times by a factor of 2, however many it sends.
+        Half a chain's reports must lie between two of one member, and the median of the latest ones corrects the times.
+        So in a chain of 4 or more blocks, a false report has no effect unless it lies between two other members'.
         """
-        terms_s = self._list_terms_s(report)
-        predicted_s, measured_s = sum(terms_s), report.compute_s
-        if not (predicted_s and measured_s):
+        if not (report.compute_s and sum(self._list_terms_s(report))):
             return 1.0
-        ratio = _clamp_factor(measured_s / predicted_s)
-        if member in self._recent_reporters:
-            return ratio
-        self._recent_reporters.append(member)
+        ratio = _clamp_factor(self._compute_ratio(report))
+        if member not in self._recent_reporters:
+            self._recent_reporters.append(member)
+            self._recent_reports.append(report)
+            if len(reports := self._recent_reports) == reports.maxlen:
+                self._apply_report(sorted(reports, key=self._compute_ratio)[len(reports) // 2])
+        return ratio
+
+    def _compute_ratio(self, report: HopTimes) -> float:
+        return report.compute_s / sum(self._list_terms_s(report))
+
+    def _apply_report(self, report: HopTimes) -> None:
+        terms_s = self._list_terms_s(report)
+        predicted_s = sum(terms_s)
         self._report_count = min(self._report_count + _COUNT_PER_REPORT, _MAX_REPORT_COUNT)
-        factor = ratio ** (1 / self._report_count)
+        factor = _clamp_factor(report.compute_s / predicted_s) ** (1 / self._report_count)
         self._common_correction *= factor
         corrections = [
             correction * factor ** (term_s / predicted_s)
@@ -123,7 +132,6 @@ class CostModel:
         self._corrections = [_clamp_factor(correction / mean) for correction in corrections]
         self._common_correction *= mean
         self._update_times()
-        return ratio
 
     def _list_terms_s(self, report: HopTimes) -> list[float]:
         """A report sums the cached positions of prompts' steps and of streams' steps, which differ in their rows."""
