@@ -10,11 +10,12 @@ from unittest import mock
 
 import pytest
 
-from shardex.accounting import appender, archive_host, archiver, layout, log
+from shardex.accounting import appender, archive_host, archiver, layout, log, settler
 from shardex.accounting.allowances import IDLE_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.revisions import pin_revisions
+from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome, RequestRecord
@@ -268,7 +269,12 @@ async def test_segment_names_are_not_interned(cooperative):
 async def test_coordinator_clock_ahead_neither_settles_nor_expires(cooperative):
     request_ids = await archive_requests(cooperative, 1)
     skewed_time = types.SimpleNamespace(time=lambda: time.time() + 10**7)
-    with mock.patch.object(log, "time", skewed_time), mock.patch.object(archiver, "time", skewed_time):
+    with (
+        mock.patch.object(log, "time", skewed_time),
+        mock.patch.object(archiver, "time", skewed_time),
+        # Its monotonic clock is ahead too, so that only the gateway's clock keeps the credit pending.
+        mock.patch.multiple(settler, time=skewed_time, get_monotonic_s=lambda: get_monotonic_s() + 10**7),
+    ):
         await asyncio.sleep(130)
         await assert_requests_pending(cooperative, request_ids)
         with mock.patch.object(appender, "time", skewed_time):  # The gateway agrees.

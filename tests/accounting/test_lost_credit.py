@@ -4,8 +4,6 @@ import asyncio
 import time
 from unittest import mock
 
-import pytest
-
 from shardex.accounting.closed_accounts import open_closed_accounts
 from shardex.accounting.operations import grant_credit
 from shardex.ledger.accounts import SETTLEMENT_AGE_S
@@ -50,7 +48,7 @@ async def test_record_of_a_gateway_with_a_slow_clock_does_not_settle_early(coope
     assert await cooperative.get_job_states(record.request_id) == ["pending"]
 
 
-async def correct_slow_clocks(cooperative, restarts_coordinator):
+async def correct_slow_clocks(cooperative, restarts_coordinator, successor_id="coordinator"):
     """Return the states of a job that was recorded shortly before."""
     await grant_credit(cooperative.store, "requester", 1000)
     coordinator, gateway = cooperative.start_coordinator(), await cooperative.start_gateway("gateway")
@@ -59,7 +57,7 @@ async def correct_slow_clocks(cooperative, restarts_coordinator):
     with mock.patch.object(time, "time", lambda: get_time_s() + 2 * SETTLEMENT_AGE_S):
         if restarts_coordinator:
             coordinator.task.cancel()
-            cooperative.start_coordinator()
+            cooperative.start_coordinator(successor_id)
         await asyncio.sleep(200)
         return await cooperative.get_job_states(request_id)
 
@@ -69,10 +67,14 @@ async def test_correction_of_a_shared_slow_clock_settles_nothing_early(cooperati
     assert await correct_slow_clocks(cooperative, restarts_coordinator=False) == ["pending"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="early-settlement: it looks like two days without power")
 @simulate
 async def test_correction_of_a_shared_slow_clock_at_a_restart_settles_nothing_early(cooperative):
     assert await correct_slow_clocks(cooperative, restarts_coordinator=True) == ["pending"]
+
+
+@simulate
+async def test_correction_of_a_shared_slow_clock_at_a_takeover_settles_nothing_early(cooperative):
+    assert await correct_slow_clocks(cooperative, restarts_coordinator=True, successor_id="other") == ["pending"]
 
 
 @simulate

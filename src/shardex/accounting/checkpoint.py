@@ -106,6 +106,7 @@ def decode_state(snapshot: Snapshot) -> LedgerState:
     state = LedgerState()
     summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
     state.revision, state.sequences, state.check_counts = summary.revision, summary.sequences, summary.check_counts
+    state.aging_clock = summary.aging_clock
     for partition in range(layout.PARTITION_COUNT):
         state.accounts.update(ACCOUNTS.decode_partition(snapshot, partition))
         for row_id, credit in ALLOWANCES.decode_partition(snapshot, partition).items():
@@ -241,6 +242,7 @@ def _encode_other_values(state: LedgerState, settler_id: str, conviction_count: 
         sum(member.job_count for member in state.members.values()),
         len(state.accounts) + len(state.members),
         any(account.has_pool for account in state.accounts.values()),
+        state.aging_clock,
     )
     values: dict[str, object] = {layout.SUMMARY_KEY: summary, layout.ADOPTED_TICKETS_KEY: state.adopted_tickets.entries}
     values[layout.POOL_TABLE_KEY] = state.pool_table

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from msgspec import Struct, field
 
+from shardex.ledger.aging_clock import AgingClock
 from shardex.ledger.batch import CheckCounts, CheckId
 from shardex.ledger.encoding import decode_value
 from shardex.ledger.segment import Span
@@ -116,6 +117,7 @@ class Summary(Struct, array_like=True):
     job_count: int = 0  # Of all members. This and the next field are 0 from a migration to the first checkpoint.
     row_count: int = 0  # Of accounts and members.
     has_pools: bool = False
+    aging_clock: AgingClock = AgingClock()
 
 
 class Segment(Struct, frozen=True, array_like=True):

@@ -7,6 +7,8 @@ import time
 from collections.abc import Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, CheckpointEncoder, decode_state, encode_subsidized_ids
 from shardex.accounting.dispute_payers import DisputePayers
@@ -14,9 +16,9 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.accounting.pool_publisher import PoolPublisher
 from shardex.accounting.standings import StandingPublisher
-from shardex.clock import ClockStepDetector, get_monotonic_s
+from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
-from shardex.ledger.accounts import SETTLEMENT_AGE_S, Account
+from shardex.ledger.accounts import Account
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
 from shardex.registry.undecided_jobs import create_undecided_job_table, group_jobs_by_member
@@ -79,8 +81,6 @@ class Settler:
         self._summary_revision = -1
         self._rollback_revision = 0  # Of ROLLBACK_KEY. After a rollback, `_summary_revision` can recur.
         self._aging_resumes_at_s = 0.0
-        self._clock_steps = ClockStepDetector()
-        self._recent_steps: list[tuple[float, float]] = []  # The monotonic time and the size of each.
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = self._heartbeat_seen_at_s = 0.0
         self._heartbeat_revision = 0
         self._unrefunded_member_ids: set[str] = set()
@@ -98,7 +98,6 @@ class Settler:
 
     async def settle_when_due(self) -> None:
         """Apply the new batches, convictions and refunds, if this settler leads or should."""
-        self._sum_clock_steps_s()  # A settler that does not lead must date its steps too.
         await self._run_rounds()
         if self._state is not None:
             await self._standings.write_standings(self._get_checkpoint_conditions())
@@ -163,20 +162,13 @@ class Settler:
         checked_until_s = min([applied_until_s, *(head.written_at_s for head in heads)])
         hashes = {each for head in heads for each in head.provisional_member_hashes}
         unchecked_ids = {each for each in (state.members if hashes else ()) if layout.hash_account_id(each) in hashes}
-        aged_until_s = now_s - self._sum_clock_steps_s() if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
+        state.aging_clock = state.aging_clock.advance_time(time.time(), get_monotonic_s())
+        aged_until_s = min(now_s, state.aging_clock.time_s) if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
         state.settle_members(aged_until_s, held_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
         if not has_backlog:
             self._pools.update_table(state, snapshot)
         await self._write_checkpoint(state, transaction, layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int))
         return has_backlog
-
-    def _sum_clock_steps_s(self) -> float:
-        """Return the clock's forward steps, for as long as a job from before each may be too young to settle."""
-        now_s = get_monotonic_s()
-        self._recent_steps = [each for each in self._recent_steps if each[0] > now_s - SETTLEMENT_AGE_S]
-        if (step_s := self._clock_steps.measure_step_s()) > 0:
-            self._recent_steps.append((now_s, step_s))
-        return sum(step_s for _, step_s in self._recent_steps)
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
@@ -237,6 +229,8 @@ class Settler:
         await self._standings.load_stored()
         state = decode_state(snapshot)
         state.start_recording_payments()
+        if layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).settler_id != self._settler_id:
+            state.aging_clock = replace(state.aging_clock, monotonic_s=self._summary_changed_at_s)
         return state
 
     def _get_checkpoint_conditions(self) -> dict[str, int]:

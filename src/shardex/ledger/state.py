@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from shardex.ledger.accounts import Account, DisputedJob, Member
 from shardex.ledger.adopted_tickets import AdoptedTickets
+from shardex.ledger.aging_clock import AgingClock
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.packing import (
     INTERIM_FLAG,
@@ -40,6 +41,7 @@ class LedgerState:
     def __init__(self) -> None:
         self.revision = 0
         self.min_ended_at_s = 0.0  # The settler's clock, so that a gateway's slow clock does not age new jobs.
+        self.aging_clock = AgingClock()
         self.sequences: dict[str, int] = {}  # The last batch applied from each writer.
         self.check_counts = CheckCounts()
         self.accounts: dict[str, Account] = collections.defaultdict(Account)
