@@ -9,6 +9,7 @@ from pathlib import Path
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import ShardexError
+from shardex.store.table import Table
 from shardex.testing.behaviors.job_log import read_entries
 from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, list_violations, run_trial
 from shardex.trust.identity import Role
@@ -43,7 +44,10 @@ async def test_takeover_gives_only_its_reserve_to_a_member_with_an_open_check(st
                         await asyncio.sleep(0.1)
             await registry.refresh()
             assert registry.ownership.get_scheduler_id(cheater.id) != scheduler_id
-            assert 1 < len(read_entries(Path(cheater.data_dir))) <= 1 + MIN_WINDOW_JOB_COUNT
+            job_count = len(read_entries(Path(cheater.data_dir)))
+            assert 1 < job_count <= 1 + MIN_WINDOW_JOB_COUNT
+            # A fresh window would allow as many jobs, but not count them in the store.
+            assert job_count - 1 <= (await Table(registry.store, "window-reserves", int).get(cheater.id) or 0)
         finally:
             os.kill(replica.pid, signal.SIGCONT)
 

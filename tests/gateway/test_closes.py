@@ -269,6 +269,21 @@ async def test_last_member_that_is_absent_for_minutes_is_paid_and_checked(harnes
 
 
 @simulate
+async def test_last_member_that_is_offline_for_minutes_is_not_blamed(harness, gateway):
+    """Unlike one that is between schedulers, it lets the check's timeouts advance."""
+    frontend, request = await start_stream(harness, gateway)
+    await harness.registry.members.update("d", lambda record: replace(record, is_online=False))
+    harness.arriving_ids.add("d")
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "d")
+    await asyncio.sleep(5 * OUTER_EDGE_TIMEOUT_S)
+    assert await harness.count_held_checks() == [0, 0, 0, 1] and not await list_disputed_credits(harness)
+    frontend.connect_members("d")
+    await asyncio.sleep(10)
+    assert harness.judged_jobs == [("d", 30)] and not await harness.list_ids("witness_periods")
+
+
+@simulate
 async def test_last_member_that_stalls_the_fetch_of_its_edge_stays_within_its_window(harness, gateway):
     successor = await harness.start_gateway("successor")
     frontend, request = await start_stream(harness, gateway)
