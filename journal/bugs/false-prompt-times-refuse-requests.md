@@ -1,7 +1,7 @@
-# One member's reports of a single term cut a model's admissions to a third
+# One member's reports of a single term moved a model's estimate far past its bound
 
-**Found by** a model-run review of the cost model. One member of four reported only prompt rows, with a huge time. Of a burst of 48 long prompts, 9 were admitted instead of 28.
-Offline, single terms moved up to 13 times higher or 28 times lower, although the manual promised a factor of 2.
+**Found by** a model-run review of the cost model. One member of four reported only one term, such as prompt rows. Offline, estimates moved up to 13 times higher or 28 times lower, although the manual promised a factor of 2.
+On real processes, 15 s after the false reports had ended, 8 of a burst of 48 long prompts were admitted, against 24 with the fix. While a member lies, its own cost factor also limits its routes, as a slow member's does, and that remains.
 
 **Cause.** A report corrects each term by that term's share of the report. A liar gives one term all of its weight, and honest reports with a small share of it do not move it back.
 
