@@ -488,3 +488,6 @@ A review found checkers that had been relaxed or left stale. `interface` had exp
 | A stopping gateway's exit in `takeovers` | 45 s after its streams end | Unchanged. A gateway drains by design, and those streams must complete. |
 
 `compound-faults` with seed 1 passed 54 of 57 checks at d641355d. It found [a bug](bugs/hold-ages-in-store-stall.md) and the stale rows on the client and on `length`, and only 4 closes were drawn. At b3484711 it passed all 57.
+
+A second model read those changes, and tightened two. An early `length` now needs an outage during the stream's last attempt, of that attempt's scheduler or of the store. And the client's 150 s had
+excused refusals without any outage, so `compound-faults` now checks that a stream resumes within 25 s, apart from the store's outages.
