@@ -75,4 +75,4 @@ The first two items have since been [bounded](bugs/aligned-input-frames-member.m
   in principle, with either cache. These searches reached about 7. Closing that needs a bound instead of a sample: the gradient of the output along the claimed error, times the largest errors.
 - A model whose natural attention scores move by 0.2 would leave its jobs unverified from there on. Only SmolLM2 was measured; Qwen2.5, with its biased keys, could not be downloaded.
 - `benchmarks.tolerance.cancellation` draws another drift for the member that it judges than for the one that it searches against, so it understates its attack.
-- Experts, spans, resumed jobs and sampled tokens had no search of their own. The first 32 jobs above, judged after a cached prefix, convicted 0 times, and 7 without the test of the scores.
+- [Some searches were not run](bugs/framing-not-searched.md). The first 32 jobs above, judged after a cached prefix, convicted 0 times, and 7 without the test of the scores.

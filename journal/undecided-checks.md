@@ -3,7 +3,7 @@
 **Problem.** The judge gives up on ill-conditioned positions, so that no input frames an honest member. The policy recorded that as a pass, and a member that sent noise there was paid.
 
 **Decision.** Such a check has its own outcome. The owner of the check writes one registry row per job before it resolves the check. The settler holds that job's credit as it holds a disputed one's, lookups
-taint its request, and schedulers draw the member's next 400 jobs. If an earlier member of the route is convicted during the check, the row is deleted and the job is paid.
+taint its request, and schedulers draw 400 more of the member's jobs [for each](bugs/bursts-of-undecidable-jobs-are-paid.md). If an earlier member of the route is convicted during the check, the row is deleted and the job is paid.
 
 | Option | Result |
 |---|---|
@@ -19,7 +19,7 @@ On `tiny` with biases of 300, 10 of 100 were, at scores up to 0.0015. A finite t
 
 ## What remains
 
-- Undecidable jobs that are not drawn are paid, like any undrawn job: those before the first verdict, and those after 400 jobs without an undecided check.
-- A requester that finds such a prompt can keep a block's members fully drawn, and its honest jobs unpaid until an operator lifts them.
+- Undecidable jobs that are not drawn are paid, like any undrawn job: those before the first verdict, and those after the fully drawn jobs.
+- A requester that finds a prompt on which honest members [score above 0.004](bugs/honest-jobs-end-undecided.md) can keep a block's members fully drawn, and its honest jobs unpaid until an operator lifts them.
 - Rows do not expire. Each costs its requester a paid request, and takes an entry in every service's mirror and in the ledger's checkpoint.
 - A row stays if its sender is convicted only after the check has ended. If the check's gateway is lost before the job's last record, the row keeps the earlier credit.

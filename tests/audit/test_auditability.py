@@ -7,6 +7,7 @@ import pytest
 from huggingface_hub import snapshot_download
 from tokenizers import Tokenizer
 
+from benchmarks.tolerance.cheats import CHEATS
 from shardex.audit.auditability import select_auditable_contract
 from shardex.audit.judge import create_verdict, judge_jobs
 from shardex.audit.policy import select_outcome
@@ -68,6 +69,39 @@ def test_small_error_passes_although_its_tolerance_could_not_convict():
     assert select_outcome(create_verdict(scores[:1], np.array([np.inf]), floor, 0)) == Outcome.UNDECIDED
 
 
+def judge_random_prompts(manifest, tensors, member):
+    """Return the outcomes of `member`, a Block, in jobs whose output starts at the end of the prompt."""
+    prompts = np.random.default_rng(0).integers(VOCABULARY_SIZE, size=(8, 48))
+    payloads = list(map(encode_tokens, prompts))
+    for index in range(member.block_index):
+        payloads = Block(manifest, index, tensors).replay([JobInput(each, 44, Sampling()) for each in payloads])
+    jobs = [JobInput(each, 44, Sampling()) for each in payloads]
+    claims = list(zip(jobs, member.replay(jobs), strict=True))
+    return set(map(select_outcome, judge_jobs(Block(manifest, member.block_index, tensors), claims)))
+
+
+def test_honest_drift_passes_at_unstable_positions(tmp_path):
+    write_biased_checkpoint(tmp_path, 150, [0])
+    manifest, tensors = open_model(tmp_path, 4, kv_dtype="int16")  # As an earlier release published it.
+    member = Block(manifest, 0, tensors, manifest.contract.drift_bound)
+    assert judge_random_prompts(manifest, tensors, member) == {Outcome.PASSED}
+
+
+def test_8_bit_weights_do_not_pass_at_unstable_positions(tmp_path):
+    write_biased_checkpoint(tmp_path, 150, [-1])
+    manifest, tensors = open_model(tmp_path, 4, kv_dtype="int16")
+    member = Block(manifest, 3, CHEATS["int8_mlp"](tensors, manifest.blocks[3].start_layer))
+    assert judge_random_prompts(manifest, tensors, member) == {Outcome.UNDECIDED}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="biased-keys-admit-int8-weights")
+def test_8_bit_weights_do_not_pass_on_a_published_model(tmp_path):
+    write_biased_checkpoint(tmp_path, 150, [-1])
+    manifest, tensors = open_auditable_model(tmp_path, DEFAULT_KV_DTYPE)
+    member = Block(manifest, 3, CHEATS["int8_mlp"](tensors, manifest.blocks[3].start_layer))
+    assert Outcome.PASSED not in judge_random_prompts(manifest, tensors, member)
+
+
 def test_model_that_float32_leaves_undecided_is_refused(tmp_path):
     write_biased_checkpoint(tmp_path, 3000, [-1])
     with pytest.raises(InvalidInputError, match="block_index=3 could not tell skipped work from rounding"):
@@ -89,3 +123,6 @@ def test_two_words_hide_no_cheater_on_smollm2():
         assert judge_chain(manifest, tensors, token_ids, 1) == DECIDED_OUTCOMES[:1]
     # An earlier release published it with int16.
     assert judge_chain(manifest.replace_kv_dtype("int16"), tensors, token_ids, 1)[0][1] == Outcome.UNDECIDED
+    manifest, job = manifest.replace_kv_dtype("int16"), JobInput(encode_tokens(token_ids), 1, Sampling())
+    (output,) = Block(manifest, 0, tensors, manifest.contract.drift_bound).replay([job])
+    assert select_outcome(judge_jobs(Block(manifest, 0, tensors), [(job, output)])[0]) == Outcome.PASSED

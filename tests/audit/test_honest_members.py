@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 from huggingface_hub import snapshot_download
+from msgspec.structs import replace
 
 from benchmarks.tolerance.cancellation import create_block, judge_claims
 from benchmarks.tolerance.expert_framing import run_attack
@@ -14,10 +15,15 @@ from benchmarks.tolerance.honest import measure_family
 from benchmarks.tolerance.inputs import EXPERT_FAMILIES, FAMILIES, Model
 from benchmarks.tolerance.thresholds import WEAKENINGS
 from shardex.audit import judge
+from shardex.audit.evidence import Evidence, EvidenceFile
+from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
+from shardex.model.checkpoints.packing import PackingOptions, pack_model
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 from shardex.model.standin import write_standin
+from shardex.trust.identity import Identity
 from tests.model.checkpoints import create_config, write_checkpoint, write_standin_like
+from tests.support import run_shardex
 
 
 @pytest.fixture(scope="module", params=[("float32", "float32"), ("int16", "float32"), ("int16", "int16")], ids="-".join)
@@ -129,6 +135,44 @@ def test_framing_by_an_input_that_is_aligned_with_the_drift(smollm2, monkeypatch
     block = Block(smollm2.manifest, 1, smollm2.tensors)
     assert not any(verdict.is_mismatch or verdict.has_unverified_token for verdict in judge.judge_jobs(block, claims))
     assert all(verdict.is_mismatch for verdict in judge.judge_jobs(block, claims, allows_alignment=False))
+
+
+@pytest.mark.parametrize(
+    ("file_name", "layer_count", "kv_dtype"),
+    [
+        ("cancelled-states", 2, "int16"),
+        ("softmax-threshold-int16", 4, "int16"),
+        ("softmax-threshold-float32", 4, "float32"),
+        ("aligned-drift", 9, "float32"),
+    ],
+)
+def test_framing_of_a_resumed_job(smollm2, monkeypatch, file_name, layer_count, kv_dtype):
+    """The job inherits all rows but the last, so the judge sees no error at the crafted positions."""
+    content = Path(__file__).with_name(f"{file_name}.msgpack").read_bytes()
+    monkeypatch.setattr(smollm2, "manifest", smollm2.manifest.replace_kv_dtype(kv_dtype))
+    block = create_block(smollm2, layer_count)
+    for job, output in msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]]):
+        digest = compute_digest(job.payload[: -block.layout.input_row_size_bytes])
+        resumed = replace(job, prompt_token_count=block.layout.count_positions(job.payload), prefix_commitment=digest)
+        (verdict,) = judge.judge_jobs(block, [(resumed, output)])
+        assert not verdict.is_mismatch and verdict.score > 0
+
+
+@pytest.mark.parametrize(
+    "format_version",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="relabelled-evidence-frames-member"))],
+)
+def test_evidence_of_aligned_drift_proves_no_wrong_output(smollm2, tmp_path, format_version):
+    member, salt, path = Identity.generate(), bytes(16), tmp_path / "evidence"
+    manifest = pack_model(smollm2.directory, "model", member, PackingOptions(4, kv_dtype="float32")).manifest
+    content = Path(__file__).with_name("aligned-drift.msgpack").read_bytes()
+    job, output = msgspec.msgpack.decode(content, type=list[tuple[JobInput, bytes]])[0]
+    counts = smollm2.blocks[1].layout.count_positions(job.payload), job.prompt_token_count
+    digests = compute_digest(job.payload, salt), compute_digest(output, salt)
+    receipt = Receipt(salt, manifest.manifest_id, 1, member.node_id, *counts, job.sampling, *digests, salt)
+    evidence = Evidence(sign_receipt(receipt, member), job.payload, output)
+    path.write_bytes(msgspec.msgpack.encode(EvidenceFile(format_version, manifest.signed, evidence)))
+    assert "does not prove" in run_shardex("audit", "verify", path, "--model", smollm2.directory, expected_status=1)
 
 
 @pytest.mark.parametrize("block_index", [0, 1])

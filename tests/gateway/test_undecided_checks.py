@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 from shardex.audit.policy import ExcuseCause
-from shardex.audit.rates import FULLY_DRAWN_JOB_COUNT
+from shardex.audit.rates import FULLY_DRAWN_JOB_COUNT, MAX_FULLY_DRAWN_JOB_COUNT
 from shardex.gateway.health import Cause, list_undecided_problems
 from shardex.gateway.scheduler.auditing import auditor
 from shardex.ledger import accounts
@@ -76,6 +76,16 @@ async def test_next_jobs_are_all_drawn_also_after_a_restart(harness, gateway):
 
 
 @simulate
+async def test_each_undecided_job_of_a_burst_adds_fully_drawn_jobs(harness, gateway):
+    harness.members[1].has_ill_conditioned_input = True
+    for job_count, expected in ((3, 3 * FULLY_DRAWN_JOB_COUNT), (20, MAX_FULLY_DRAWN_JOB_COUNT)):
+        for _ in range(job_count):
+            await gateway.run_request("b")
+        await asyncio.sleep(3)
+        assert expected - job_count < gateway.members[1].fully_drawn_job_count <= expected
+
+
+@simulate
 async def test_conviction_of_the_sender_pays_the_undecided_job(harness, gateway):
     harness.members[0].is_wrong = True
     request = await run_undecided_request(harness, gateway)
@@ -117,6 +127,7 @@ async def test_held_credit_follows_a_later_record_of_the_job(harness, gateway):
     member = (await harness.cooperative.reader.list_members())["b"]
     assert (member.pending_credit, member.settled_credit) == (10 * harness.model.manifest.content.credit_per_token, 0)
     assert not gateway.auditor._checks
+    assert gateway.members[1].fully_drawn_job_count <= FULLY_DRAWN_JOB_COUNT  # Its two records are one job.
 
 
 @simulate

@@ -34,6 +34,7 @@ from shardex.model.layout import compute_loaded_size_bytes
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
+MAX_UNSTABLE_SCORE = 0.004  # No larger one passes from the first unstable position on. 8-bit weights exceed it.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
 # From this run on, a gross error may convict. In fewer runs, float32 could round all the noise away.
 MIN_CONCLUSIVE_RUN_COUNT = 10
@@ -255,7 +256,7 @@ def _judge_adaptively(
     trace = ReferenceTrace(seed := blake3(payload).digest(), len(states))
     reference = block.compute_reference(states.astype(REFERENCE_DTYPE), np.matmul, router, first_position, trace)
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
-    tolerances = np.full(len(scores), contract.tolerance_floor)
+    tolerances, noise_scores = np.full(len(scores), contract.tolerance_floor), np.zeros(len(scores))
     drift, aligned_squares = Drift(contract.drift_bound, seed), np.zeros(len(scores))
     for run_index, bias_sign in enumerate(BIAS_SIGNS):
         if not find_outliers(scores, tolerances).any():
@@ -269,7 +270,8 @@ def _judge_adaptively(
         noisy = block.compute_reference(noisy_states, matmul, noisy_router, first_position, trace.create_observer())
         decided_count = trace.count_stable_positions()
         tolerances[max(0, decided_count - first_position) :] = np.inf
-        tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
+        noise_scores = np.maximum(noise_scores, compute_token_scores(noisy, reference, inputs))
+        tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * noise_scores)
         aligned_squares += np.square(project_errors(noisy, claimed, reference, inputs, block.layout.is_output_rounded))
         aligned = allows_alignment * compute_alignment_factor(block) * np.sqrt(aligned_squares / len(BIAS_SIGNS))
         # The member chooses that direction, so it leaves a token unverified only if it explains a gross error.
@@ -281,7 +283,9 @@ def _judge_adaptively(
         if ((scores > early_tolerances) & find_outliers(scores, tolerances)).any():
             scores = np.where(scores > early_tolerances, scores, 0)
             break
-    return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
+    # An unstable position cannot convict, but a small score that an honest run has reached there still passes.
+    floors = np.maximum(contract.tolerance_floor, np.minimum(noise_scores, MAX_UNSTABLE_SCORE))
+    return create_verdict(scores, tolerances, floors, first_position)
 
 
 def compute_alignment_factor(block: Block) -> float:
@@ -314,7 +318,8 @@ def find_outliers(scores: Array, tolerances: Array) -> Array:
     return is_outlier
 
 
-def create_verdict(scores: Array, tolerances: Array, floor: float, first_position: int) -> Verdict:
+def create_verdict(scores: Array, tolerances: Array, floor: float | Array, first_position: int) -> Verdict:
+    """`floor` is the largest score that passes an infinite tolerance."""
     max_score = float(scores.max(initial=0))
     if (is_outlier := find_outliers(scores, tolerances)).any():
         row = int(is_outlier.argmax())

@@ -15,7 +15,9 @@ MIN_SCREENER_COUNT = 8
 REPLICA_MODE_RATE = 0.08
 SCREEN_MODE_RATE = 0.10
 DISPUTED_MEMBER_RATE = 0.5  # A withholder needs a second failed check, which must take few of its JOB_HORIZON jobs.
-FULLY_DRAWN_JOB_COUNT = 400  # After an undecided check, so that cheating only on such inputs earns nothing more.
+# Per undecided job, which stands for about 12 undrawn ones. So wrong outputs on such inputs are under 5% of paid jobs.
+FULLY_DRAWN_JOB_COUNT = 400
+MAX_FULLY_DRAWN_JOB_COUNT = 8000  # The largest window, of 400 jobs, is 5% of it.
 MAX_BUDGETED_SCREEN_RATE = 0.4  # Probation adds screens.
 # Draws are random, so their expected share stays below the budget.
 _BUDGET_UTILIZATION = 0.9

@@ -10,7 +10,7 @@ import os
 import time
 from collections.abc import Callable
 
-from shardex.audit.rates import FULLY_DRAWN_JOB_COUNT
+from shardex.audit.rates import FULLY_DRAWN_JOB_COUNT, MAX_FULLY_DRAWN_JOB_COUNT
 from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
@@ -166,13 +166,14 @@ class Directory:
         self.get_member(member_id).is_disputed = dispute is not None
 
     def _apply_undecided_job(self, key: str, row: UndecidedJobRecord | None) -> None:
-        member = self.get_member(split_job_key(key)[0])
+        member, is_new = self.get_member(split_job_key(key)[0]), key not in self._undecided_credits
         member.undecided_credit -= self._undecided_credits.pop(key, 0)
         if row:
             self._undecided_credits[key] = row.job.credit
             member.undecided_credit += row.job.credit
-            if time.time() < row.recorded_at_s + RECENT_UNDECIDED_AGE_S:
-                member.fully_drawn_job_count = FULLY_DRAWN_JOB_COUNT
+            if is_new and time.time() < row.recorded_at_s + RECENT_UNDECIDED_AGE_S:
+                job_count = member.fully_drawn_job_count + FULLY_DRAWN_JOB_COUNT
+                member.fully_drawn_job_count = min(job_count, MAX_FULLY_DRAWN_JOB_COUNT)
         elif not member.undecided_credit:
             member.fully_drawn_job_count = 0
 
