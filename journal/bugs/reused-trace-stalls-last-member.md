@@ -7,7 +7,6 @@ and timeouts allow for 4. All 8 attempts failed as stalled, and the request got 
 
 **Fix.** The first token's timeout grows with the part of the trace that has arrived, plus one frame. So a member that sends nothing gains about 2 s.
 
-**Cost.** The answer now arrives without a failover, but after 14.9 s; de4456cf's smaller trace took 0.1 s. Every reused prefix and every resumption uploads the whole trace again, which admission does not predict.
-Committing to the cached part by its digest, as inner edges do, would avoid that. It was not tried.
+**Cost.** The answer now arrives without a failover, but after 14.9 s; de4456cf's smaller trace took 0.1 s. [A later fix](reused-trace-delays-first-token.md) avoids most of that upload.
 
 **Test.** `test_trace_of_a_reused_prefix_may_take_as_long_as_on_the_slowest_link` in `tests/gateway/test_watchdog.py`.

@@ -4,12 +4,14 @@ import asyncio
 import os
 import random
 import signal
+from pathlib import Path
 
 import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.manifest.schema import Experts
 from shardex.model.job import TRACE_PART_SIZE_BYTES
+from tests.e2e.upload_recorder import UploadRecorder, read_upload_sizes_bytes
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
 from tests.support import fetch_metric, wait_until
 
@@ -74,6 +76,34 @@ async def test_trace_in_parts_survives_a_reused_prefix_and_a_duplicated_ticket(s
             token_ids += event["choices"][0]["token_ids"]
         assert token_ids == expected["choices"][0]["token_ids"]
         assert await fetch_metric(cluster, "resumptions_total") > 0
+        await wait_for_checks(client)
+    await cluster.registry.refresh()
+    assert not (cluster.registry.convictions.rows or cluster.registry.suspensions.rows)
+
+
+async def test_last_member_uploads_the_trace_of_a_prefix_once(start_cluster, tmp_path, monkeypatch):
+    """A position has 772 bytes of choices, so the second part of the prefix's trace ends in generated positions."""
+    monkeypatch.chdir(Path(__file__).parents[2])  # The members import UploadRecorder.
+    sizes = {"num_experts": 260, "num_experts_per_tok": 32, "moe_intermediate_size": 4, "num_hidden_layers": 12}
+    write_checkpoint(tmp_path / "model", create_config("qwen3_moe", max_position_embeddings=2048, **sizes))
+    name, settings, log_path = str(tmp_path / "model"), {"min_prefix_multiplication_count": 1}, tmp_path / "uploads"
+    behaviors = ((4, f"{UploadRecorder.__module__}:UploadRecorder={log_path}"),)
+    cluster = await start_cluster(
+        models=(name,), standin_count=0, member_count=4, behaviors=behaviors, drift=1e-6, node_settings=settings
+    )
+    prompt = random.Random(0).choices(range(VOCABULARY_SIZE), k=650)
+    body = {"model": name, "max_tokens": 60, "ignore_eos": True, "return_token_ids": True, "seed": 1}
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+
+        async def is_prefix_reused():  # It is not while a member's edges are relayed.
+            answer = await client.post_json("/v1/completions", body | {"prompt": prompt})
+            next_prompt = prompt + answer["choices"][0]["token_ids"]
+            answer = await client.post_json("/v1/completions", body | {"prompt": next_prompt, "max_tokens": 2})
+            return answer["usage"]["prompt_tokens_details"]["cached_tokens"] == 704
+
+        await wait_until(is_prefix_reused, timeout_s=120)
+        sizes_bytes = read_upload_sizes_bytes(log_path)
+        assert sizes_bytes[-1] < TRACE_PART_SIZE_BYTES < sizes_bytes[0]
         await wait_for_checks(client)
     await cluster.registry.refresh()
     assert not (cluster.registry.convictions.rows or cluster.registry.suspensions.rows)

@@ -54,6 +54,7 @@ class WaitingAttempt:
         first_token_timeout_s=TIMEOUT_S,
     )
     issued_count, committed_count, branch = PROMPT_TOKEN_COUNT, 0, 0
+    _copied_size_bytes = 0
 
     def __init__(self, model, round_trips_s, report_progress):
         loop = asyncio.get_running_loop()

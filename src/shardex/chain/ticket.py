@@ -49,6 +49,9 @@ class Ticket(Struct, frozen=True, array_like=True):
     prefix_digests: tuple[bytes, ...] = ()  # Of a resumed ticket: the last ones of `prefix_ticket_id`, by edge index.
     # The job starts with a reservation for this many positions fewer than `max_token_count`; see `ExtendJob`.
     unreserved_token_count: int = 0
+    # The gateway copies this much of the trace, in whole parts, from the last edge of `prefix_ticket_id`. A last member
+    # that had to rebuild those positions replaces the copy: it sends the whole trace, whose first step has position 0.
+    copied_trace_size_bytes: int = 0
 
     @property
     def reserved_token_count(self) -> int:

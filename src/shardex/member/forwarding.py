@@ -97,8 +97,8 @@ class Forwarder:
                 output = altered_output
                 committed_input, committed_output = behavior.alter_committed_tensors(job, committed_input, output)
             if job.needs_trace:
-                trace = job.take_trace(job.cache)
-                output, committed_output = trace + output, trace + committed_output
+                trace, committed_trace = job.take_trace(job.cache)
+                output, committed_output = trace + output, committed_trace + committed_output
             try:
                 results.append((job, job.complete_step(output, committed_input, committed_output)))
             except UnavailableError as error:  # A rollback of drafts writes to the spool.

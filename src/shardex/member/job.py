@@ -83,7 +83,8 @@ class Job:
         self._prefix_hashers: dict[int, blake3] = {}  # Of a resumed job, by edge index, with the failed job's salt.
         self._inherited_choices = bytearray()  # The experts in a resumed job's cached output rows.
         self.needs_trace = loaded.layout.has_experts and loaded.is_last
-        self._trace_offset = 0  # Of the first byte of the trace that has not been sent.
+        self._trace_offset = 0  # Of the first byte of the trace that has not been committed.
+        self._replaces_trace = False  # The gateway's copy may have other choices than this job's rebuilt cache.
         self._handle_end = handle_end
 
     @property
@@ -137,14 +138,18 @@ class Job:
         if self.cache and not self.cache.expert_choices.startswith(self._inherited_choices):
             raise VerificationError("the cached positions ran other experts than the inherited rows claim")
 
-    def take_trace(self, cache: KvCache) -> bytes:
-        """Return the whole parts of the trace that `cache` has completed, or at the end of the prompt all the rest."""
+    def take_trace(self, cache: KvCache) -> tuple[bytes, bytes]:
+        """Return the whole parts of the trace that `cache` has completed, or at the end of the prompt all the rest.
+
+        The first result is to be sent, and omits the gateway's copy. The second is to be committed.
+        """
         start, stop = self._trace_offset, get_trace_size_bytes(self.block.manifest, self.prompt_token_count)
         self.needs_trace = cache.token_count < self.prompt_token_count
         if self.needs_trace:
             stop = min(stop, len(cache.expert_choices)) // TRACE_PART_SIZE_BYTES * TRACE_PART_SIZE_BYTES
         self._trace_offset = stop
-        return bytes(cache.expert_choices[start:stop])
+        trace = bytes(cache.expert_choices[start:stop])
+        return trace if start or self._replaces_trace else trace[self.ticket.copied_trace_size_bytes :], trace
 
     def count_pending_prompt_rows(self) -> int:
         last = self.pending_steps[-1]
@@ -178,6 +183,9 @@ class Job:
 
     def complete_cached_step(self) -> None:
         """Drop the running step, which only rebuilt the cache."""
+        if self.needs_trace and (copied_size_bytes := self.ticket.copied_trace_size_bytes):
+            shared_size_bytes = get_trace_size_bytes(self.block.manifest, self.computed_count + 1)
+            self._replaces_trace |= shared_size_bytes < copied_size_bytes
         self.computed_count += len(self.running_step.payload) // self.row_size_bytes
         self.running_step = _NO_STEP
         if self.progress:
@@ -195,7 +203,7 @@ class Job:
             step.ticket = None
         if token_count == self.prompt_token_count and self.loaded.is_last:
             step.position = token_count - 1
-        if len(output) > TRACE_PART_SIZE_BYTES and self.loaded.is_last and token_count <= self.prompt_token_count:
+        if len(output) >= TRACE_PART_SIZE_BYTES and self.loaded.is_last and token_count <= self.prompt_token_count:
             return self._divide_trace(step)
         return (step,)
 
@@ -204,7 +212,10 @@ class Job:
         row_size_bytes = 0 if self.needs_trace else self.loaded.layout.row_sizes_bytes[-1]
         offsets = range(0, len(step.payload) - row_size_bytes + 1, TRACE_PART_SIZE_BYTES)
         parts = [step.payload[start:stop] for start, stop in itertools.pairwise([*offsets, len(step.payload)])]
-        return [replace(step, payload=part) for part in parts]
+        steps = [replace(step, payload=part) for part in parts]
+        if self._replaces_trace:
+            steps[0].position, self._replaces_trace = 0, False
+        return steps
 
     def commit_rows(
         self, token_count: int, input_rows: bytes, output_rows: bytes, digests: bytes, tags: bytes

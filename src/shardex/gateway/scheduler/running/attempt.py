@@ -40,8 +40,10 @@ from shardex.gateway.scheduler.edges import Edge, collect_edge
 from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.gateway.scheduler.routing.speed import StepTimer
+from shardex.gateway.scheduler.running.traces import RetainedTraces, TraceCopy
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, TRACE_PART_SIZE_BYTES, get_trace_size_bytes
+from shardex.tasks import start_task
 from shardex.transport.file_buffer import FileBuffer
 
 _START_TIMEOUT_S = 5.0
@@ -137,6 +139,7 @@ class Attempt:
         self._outbox = outbox
         self._handle_token = handle_token
         self._ready_steps: list[Step] = []
+        self._copied_size_bytes = ticket.copied_trace_size_bytes  # 0 once the last member has replaced the copy.
         self._witnessed_members = [member for member in members if member.witnessed_job_count]
         self._last_edge_index, self._last_member_id = len(members), ticket.member_ids[-1]
         self._hashers: dict[int, Hasher] = {
@@ -152,8 +155,8 @@ class Attempt:
     def is_paused(self) -> bool:
         return self.issued_at_s == math.inf
 
-    def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
-        """Issue the prompt as one step. The members divide it."""
+    def start(self, gateway_id: str, token_ids: list[int], spool: Spool, trace: TraceCopy | None = None) -> None:
+        """Issue the prompt as one step. The members divide it. `trace` has `ticket.copied_trace_size_bytes`."""
         members = self.members
         pairs = enumerate(itertools.pairwise(members), 1)
         witnessed_indices = [
@@ -171,8 +174,31 @@ class Attempt:
         self._hashers[0].update(cached_payload)
         self._first_edge, self._last_edge = self._copies.first_edge, self._copies.last_edge
         self._first_edge.append_bytes(cached_payload)
-        self._issue_tokens(array.array("I", token_ids[self.issued_count :]).tobytes())
+        payload = array.array("I", token_ids[self.issued_count :]).tobytes()
+        if trace:
+            self.issued_at_s = math.inf
+            start_task(self._issue_after_trace(trace, payload))
+        else:
+            self._issue_tokens(payload)
+            self.on_ready(self)
+
+    async def _issue_after_trace(self, trace: TraceCopy, payload: bytes) -> None:
+        try:
+            for part in trace.iterate_parts(self.model):
+                self._append_trace(part)
+                await asyncio.sleep(0)  # A local read never yields.
+                if self.ended.done():
+                    return
+        except OSError as error:
+            self.end(UnavailableError(f"cannot read the trace of the cached positions: {error}"))
+            return
+        self._issue_tokens(payload)
         self.on_ready(self)
+
+    def retain_trace(self, traces: RetainedTraces) -> None:
+        """Add the last edge of this ended attempt, if its members may extend their caches."""
+        if self.committed_count and self.model.layout.has_experts and (self.ticket.is_retained or self.may_be_resumed):
+            traces.add_edge(self.model, self.ticket, self._last_edge, self.committed_count)
 
     def send_steps(self) -> None:
         """Put the steps that are ready in the outbox, unless the attempt has ended."""
@@ -219,7 +245,8 @@ class Attempt:
     def count_trace_bytes(self) -> int:
         """Return how much of the trace has arrived or may be in the next frame; 0 once it is committed."""
         size_bytes = get_trace_size_bytes(self.model.manifest.content, self.ticket.prompt_token_count)
-        return 0 if self.committed_count else min(size_bytes, len(self._last_edge) + MAX_MATRIX_SIZE_BYTES)
+        size_bytes = min(size_bytes, len(self._last_edge) + MAX_MATRIX_SIZE_BYTES) - self._copied_size_bytes
+        return 0 if self.committed_count else size_bytes
 
     def get_committed(self) -> CommittedAttempt:
         read_edge = functools.partial(self._copies.read_edge, self.committed_count)
@@ -383,6 +410,10 @@ class Attempt:
             raise ProtocolError(f"the step lacks a valid commitment of block_index={invalid_index}")
         return digests
 
+    def _append_trace(self, part: bytes) -> None:
+        self._hashers[self._last_edge_index].update(part)
+        self._last_edge.append_bytes(part)
+
     def _accept_token(self, step: Step) -> None:
         row = payload = step.payload
         manifest, layout = self.model
@@ -390,10 +421,14 @@ class Attempt:
             token_count = self.committed_count + 1
         else:
             token_count = self.ticket.prompt_token_count
+            if token_count > self.issued_count:  # The trace is still being copied.
+                raise ProtocolError(f"position={step.position} was not issued")
+            if self._copied_size_bytes and step.position == 0:
+                self._copied_size_bytes, self._hashers[self._last_edge_index] = 0, blake3(self.ticket.ticket_id)
+                self._last_edge.truncate(0)
             missing_trace_bytes = get_trace_size_bytes(manifest.content, token_count) - len(self._last_edge)
             if len(payload) == TRACE_PART_SIZE_BYTES <= missing_trace_bytes:
-                self._hashers[self._last_edge_index].update(payload)
-                self._last_edge.append_bytes(payload)
+                self._append_trace(payload)
                 return
             row = payload[missing_trace_bytes:]
         if step.position != token_count - 1 or len(row) != layout.row_sizes_bytes[-1]:

@@ -42,6 +42,7 @@ from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.scheduler.running.selection_batches import SelectionBatches
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
+from shardex.gateway.scheduler.running.traces import RetainedTraces
 from shardex.gateway.scheduler.running.watchdog import FailoverCause, Watchdog
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
@@ -95,6 +96,7 @@ class Chains:
         self.selections = SelectionBatches(auditor.judges.select_tokens)
         self.watchdog = Watchdog(directory, router, admission.planner, self._jobs)
         self._outbox = FrameOutbox()
+        self._traces = RetainedTraces()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
@@ -237,6 +239,7 @@ class Chains:
         ticket = attempt.ticket
         if not attempt.committed_count:
             self.prefixes.forget_prefix(ticket.prefix_ticket_id)
+        attempt.retain_trace(self._traces)
         del self.attempts[ticket.ticket_id]
         self.admission.planner.end_attempt(self._jobs.pop(attempt))
         if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:
@@ -331,6 +334,7 @@ class Chains:
                 index, request.reserved_position_count, len(token_ids), member.max_job_size
             )
             max_rejected_count = min(max_rejected_count, row_count // 2)  # Other jobs keep half.
+        trace = self._traces.find_copy(model, prefix) if prefix else None
         ticket = Ticket(
             ticket_id,
             manifest_id,
@@ -349,6 +353,7 @@ class Chains:
             first_token_timeout_s=job.timeout_s + min(MAX_FAILOVER_DELAY_S, job.compute_spare_s(now_s)),
             max_decode_wait_s=max(batch_interval_s, job.network_s + job.costs.idle_step_s) / model.layout.block_count,
             unreserved_token_count=request.max_tokens - request.reserved_tokens,
+            copied_trace_size_bytes=trace.size_bytes if trace else 0,
         )
         arguments = model, ticket, route.members, self._outbox, handle_token
         if ticket.max_rejected_count:
@@ -359,7 +364,7 @@ class Chains:
             attempt = Attempt(*arguments)
         self.attempts[ticket_id], self._jobs[attempt] = attempt, job
         attempt.on_ready = self._queue_steps
-        attempt.start(self._node.node_id, token_ids, self._spool)
+        attempt.start(self._node.node_id, token_ids, self._spool, trace)
         return attempt
 
     def _handle_frame(self, connection: Connection, frame: Frame) -> bool:
