@@ -123,12 +123,12 @@ async def test_open_check_gets_an_edge_of_the_earlier_release(model, tmp_path, b
     edges, receipt = {block_index: job.payload, block_index + 1: edge}, create_receipt(block_index, job, edge)
 
     async def call_member(_, request, *__):
-        if request.offset_bytes + request.size_bytes > len(edges[request.edge_index]):
+        if request.offset_bytes + request.size_bytes > len(edges.get(request.edge_index, b"")):
             raise NotFoundError("the spool has fewer bytes")
         return edges[request.edge_index][request.offset_bytes :][: request.size_bytes]
 
     async def fetch_saved_edge(_, edge_index, size_bytes):
-        return edges[edge_index][:size_bytes] if size_bytes <= len(edges[edge_index]) else None
+        return edges[edge_index][:size_bytes] if size_bytes <= len(edges.get(edge_index, b"")) else None
 
     relays = (
         mock.Mock(call_member=call_member, fetch_saved_edge=mock.AsyncMock(return_value=None)),
@@ -139,6 +139,26 @@ async def test_open_check_gets_an_edge_of_the_earlier_release(model, tmp_path, b
         assert {index: await route.load_edge(index, block_index, tmp_path) for index in edges} == edges
     screen = await _fetch_screen(relays[1], create_chain_model(model[0]), SignedReceipt(receipt, b""))
     assert (screen.input, screen.output) == (job.payload, edge)
+
+
+@pytest.mark.parametrize("last_format", ["digests", "choices", "missing"])
+async def test_new_job_gets_no_edge_of_the_earlier_release(model, tmp_path, last_format):  # noqa: F811
+    first_block, last_block = (Block(model[0], index, model[1]) for index in (0, 3))
+    first_job, last_job = create_job(model, 0), create_job(model, 3)
+    edges = {1: encode_with_digests(first_block, first_job, Router())[1]}
+    edges[4] = run_routed_job(last_block, last_job, Router())
+    if last_format == "digests":
+        edges[4] = encode_with_digests(last_block, last_job, Router())[1]
+    receipts = [create_receipt(0, first_job, edges[1]), create_receipt(3, last_job, edges[4])]
+    if last_format == "missing":
+        edges[4] = b""
+
+    async def call_member(_, request, *__):
+        return edges[request.edge_index][request.offset_bytes :][: request.size_bytes]
+
+    relay = mock.Mock(call_member=call_member, fetch_saved_edge=mock.AsyncMock(return_value=None))
+    route = RouteEvidence(mock.Mock(), relay, create_chain_model(model[0]), receipts)
+    assert await route.load_edge(1, 0, tmp_path) == (None if last_format == "choices" else edges[1])
 
 
 async def test_silent_member_is_awaited_for_one_size(model, tmp_path):  # noqa: F811

@@ -75,6 +75,7 @@ class RouteEvidence:
         self.unresponsive_indices: set[int] = set()  # Their latest fetch got no answer, so they may hold the edge.
         self.has_saved_first_edge = False  # Only sought once the last edge is missing.
         self._read_edge = read_edge
+        self._may_have_digests: bool | None = None  # None until the last edge has shown the ticket's format.
 
     def get_edge_size_bytes(self, edge_index: int) -> int:
         receipt = next(iter(self.receipts.values()))
@@ -92,7 +93,24 @@ class RouteEvidence:
 
         A saved copy is sought at every gateway, so that waits until the ends have failed or are overdue.
         Raise BetweenSchedulersError if no copy arrives, and one of the ends could not be asked.
+
+        An inner edge of evidence format version 1 counts as missing if the ticket has today's format: two colluders can
+        commit to any bytes, and false digests would leave their job undecided.
         """
+        edge = await self._load_committed_edge(edge_index, checked_index, temporary_directory)
+        if edge is None or len(edge) == self.get_edge_size_bytes(edge_index):
+            return edge
+        if edge_index == (last_index := self.model.layout.block_count):
+            return edge
+        # The gateway itself received and hashed the last edge, so no member has chosen its format.
+        if self._may_have_digests is None and (
+            last_edge := await self._load_committed_edge(last_index, checked_index, temporary_directory)
+        ):
+            layout = DigestEdge(self.model.manifest.content, self.receipts[last_index - 1], last_index)
+            self._may_have_digests = len(last_edge) == layout.size_bytes
+        return None if self._may_have_digests is False else edge
+
+    async def _load_committed_edge(self, edge_index: int, checked_index: int, temporary_directory: Path) -> Edge | None:
         indices, errors = self.list_holder_indices(edge_index), list[BetweenSchedulersError]()
 
         async def fetch_copy(block_index: int) -> Edge | None:
