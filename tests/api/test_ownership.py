@@ -15,6 +15,7 @@ from shardex.accounting.service import create_reader
 from shardex.errors import ConvictedOutputError, UnavailableError
 from shardex.gateway.frontend import completions
 from shardex.gateway.frontend.delivery import Delivery
+from shardex.gateway.scheduler.pricing import compute_earlier_credit
 from shardex.gateway.streams import messages
 from shardex.ledger.ownership import close_part, create_ownership
 from shardex.ledger.records import RequestRecord
@@ -188,6 +189,27 @@ async def test_charge_of_an_unsent_answer_is_reversed_if_its_scheduler_never_lea
         return await read_net_credits(exchange, registry) == (0, 0)
 
     await wait_until(is_free)
+
+
+async def test_continuation_needs_the_credit_of_all_interrupted_choices(exchange, session):
+    are_recorded, body = asyncio.Event(), BODY | {"stream": True, "n": 3, "max_tokens": 5}
+
+    async def close_stream(checkpoint):
+        await are_recorded.wait()
+        return RequestRecord(checkpoint.request_id, "alice", 0.0, [create_job(MEMBER_ID, 4)])
+
+    exchange.frontend.engine.close_stream = close_stream
+    response = asyncio.create_task(read_events(session, exchange.frontend, PATH, body, EventJoiner(is_held=False)))
+    for index in range(3):
+        (await exchange.wait_for_attempt(index)).emit_tokens(4)
+    await wait_until(lambda: [each.sink.sent_count for each in exchange.link.streams.values()] == [4] * 3)
+    exchange.link._channel.close()
+    attempts = [await exchange.wait_for_attempt(index) for index in range(3, 6)]
+    are_recorded.set()
+    for attempt in attempts:
+        attempt.emit_tokens(1)
+    await response
+    assert all(compute_earlier_credit(each.request, False) >= 3 * 4 * len(each.ticket.member_ids) for each in attempts)
 
 
 async def test_paid_answer_that_is_repeated_after_a_conviction_costs_no_honest_job_twice(
