@@ -4,7 +4,7 @@
 
 **Cause.** `provision` works offline, and did not know the other gateways' URLs.
 
-**Fix.** The cluster file has `gateway_api_urls`, by node ID. A URL stays while another gateway has it.
+**Fix.** The cluster file lists the provisioned `gateways`. A URL stays while another gateway has it.
 
 **Cost.** A gateway that an earlier release provisioned is not listed until it is provisioned again. So `provision` names each URL that it removes, and how to restore it.
 

@@ -4,9 +4,10 @@ import pytest
 
 from shardex.cluster.description import ClusterDescription, read_cluster_file, write_cluster_file
 from shardex.errors import ShardexError, UnauthorizedError, UnavailableError
+from shardex.node.directory import NodeDirectory
 from shardex.node.messages import ListReplicas, RenewCertificate
 from shardex.registry.records import ServiceRecord
-from shardex.transport.messages import MessageChunk, Priority
+from shardex.transport.messages import MessageChunk, NodeAddress, Priority
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.support import run_shardex, wait_until
@@ -83,3 +84,22 @@ async def test_restored_revocation_removes_the_row_that_a_backup_returned(plane)
     await wait_until(lambda: plane.is_stored(revocation))
     async with plane.operator.open_registry() as registry:
         assert gateway.node_id not in registry.services.rows
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+async def test_removal_keeps_the_url_of_a_gateway_that_has_not_started_yet(plane, tmp_path, has_successor):
+    option, api_url = ("--cluster", plane.operator.path), "https://balancer.example.org"
+    write_cluster_file(plane.operator.path / "cluster.json", ClusterDescription([], operator_dir="."))
+
+    async def provision_gateway(name):
+        options = ("--address", "a.example.org:8402", "--api-address", "[::]:8400", "--set", f"api_url={api_url}")
+        await asyncio.to_thread(run_shardex, "provision", "gateway", "--output-dir", tmp_path / name, *options, *option)
+        return NodeDirectory(tmp_path / name).load_or_create_identity().node_id
+
+    address = NodeAddress(await provision_gateway("removed"), "a.example.org", 8402)
+    async with plane.operator.open_registry() as registry:
+        await registry.services.put(address.node_id, ServiceRecord(Role.GATEWAY, address, api_url=api_url))
+    if has_successor:
+        await provision_gateway("successor")
+    await asyncio.to_thread(run_shardex, "service", "remove", address.node_id, *option)
+    assert read_cluster_file(plane.operator.path).api_urls == [api_url] * has_successor

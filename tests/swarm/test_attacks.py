@@ -462,3 +462,20 @@ async def test_members_with_one_new_link_each_cannot_fill_an_origin(network, sam
     origin = await network.add_source(sample, Role.REPLICA)
     streams = [(await open_link(create_connector(network)[1], origin.address, sample))[0] for _ in range(5)]
     assert not streams[-1].is_closed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unverified-swarm-port-is-dialled")
+async def test_ticket_cannot_name_the_port_of_a_third_party(network, sample, monkeypatch):
+    writers, issue_ticket = [], Connector._issue_ticket
+
+    def accept_connection(_, writer):
+        writers.append(writer)
+        writer.close()
+
+    async with await asyncio.start_server(accept_connection, HOST) as third_party:
+        port = third_party.sockets[0].getsockname()[1]
+        monkeypatch.setattr(Connector, "_issue_ticket", lambda self, _, *rest: issue_ticket(self, port, *rest))
+        source = await network.add_source(sample)
+        with contextlib.suppress(UnavailableError):
+            (await create_connector(network)[1].dial(source.address)).close("the test has ended")
+    assert not writers

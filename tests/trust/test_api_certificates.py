@@ -94,3 +94,18 @@ def test_only_a_client_of_a_new_url_needs_a_new_root(tmp_path):
     assert is_trusted(root_pem, first_path, "balancer.example.org")  # The first gateway still has that URL.
     provision_gateway("a.example.org", "a.example.org")
     assert sorted(read_cluster_file(operator_path).api_urls) == [f"https://{host}.example.org" for host in "abc"]
+
+
+@pytest.mark.parametrize(("name", "port", "options"), [("replacement", 8402, ()), ("first", 8502, ("--move",))])
+def test_former_url_of_a_replaced_or_moved_gateway_is_removed(tmp_path, name, port, options):
+    operator_path = tmp_path / "operator"
+    run_shardex("init", "--data-dir", operator_path, "--coordinator", "127.0.0.1:1")
+
+    def provision_gateway(name, port, api_url, *options):
+        options += ("--address", f"a.example.org:{port}", "--api-address", "[::]:8400", "--set", f"api_url={api_url}")
+        run_shardex("provision", "gateway", "--cluster", operator_path, "--output-dir", tmp_path / name, *options)
+
+    provision_gateway("first", 8402, "https://old.example.org")
+    provision_gateway(name, port, "https://old.example.org", *options)
+    provision_gateway(name, port, "https://new.example.org")
+    assert read_cluster_file(operator_path).api_urls == ["https://new.example.org"]

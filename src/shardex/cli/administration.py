@@ -89,10 +89,13 @@ async def _delete_service(registry: Registry, cluster_path: Path, service: Servi
     await registry.services.delete(node_id)
     remaining_urls = {other.api_url for other_id, other in registry.services.rows.items() if other_id != node_id}
     description = read_cluster_file(cluster_path)
+    other_gateways = {key: each for key, each in description.gateways.items() if each.id != node_id}
+    remaining_urls.update(each.api_url for each in other_gateways.values())  # One may not have started yet.
     is_dropped = service.api_url in description.api_urls and service.api_url not in remaining_urls
     if is_dropped:
         description.api_urls.remove(service.api_url)
-    if description.gateway_api_urls.pop(node_id, None) or is_dropped:
+    if is_dropped or other_gateways != description.gateways:
+        description.gateways = other_gateways
         write_cluster_file(locate_cluster_file(cluster_path), description)
 
 

@@ -12,6 +12,7 @@ from shardex.cluster.description import (
     CLUSTER_FILE_NAME,
     PUBLISHER_DIRECTORY_NAME,
     ClusterDescription,
+    GatewayDescription,
     locate_cluster_file,
     read_cluster_file,
     write_cluster_file,
@@ -102,8 +103,9 @@ def provision_service(
         description, api_url = read_cluster_file(cluster_path), config.get_api_url()
         # Commands would otherwise send their key to the previous URL first, possibly without TLS. Schemes are ignored,
         # because an earlier release derived another scheme from the same configuration.
-        description.gateway_api_urls[node_id] = api_url
-        is_shared = previous_api_url in description.gateway_api_urls.values()
+        description.gateways = {key: each for key, each in description.gateways.items() if each.id != node_id}
+        description.gateways[format_address(host, port)] = GatewayDescription(node_id, api_url)
+        is_shared = any(each.api_url == previous_api_url for each in description.gateways.values())
         replaced = {url.partition("://")[2] for url in (api_url, api_url if is_shared else previous_api_url)}
         kept_urls = [url for url in description.api_urls if url == api_url or url.partition("://")[2] not in replaced]
         for url in set(description.api_urls).difference(kept_urls):

@@ -30,12 +30,17 @@ class NodeDescription(Struct):
     behavior: str | None = None
 
 
+class GatewayDescription(Struct):
+    id: str
+    api_url: str  # Several gateways may share one.
+
+
 class ClusterDescription(Struct):
     api_urls: list[str] = []
     api_key: str = ""
     admin_key: str = ""
     api_authority_pem: str = ""  # Trusted for `api_urls`, besides the system's authorities.
-    gateway_api_urls: dict[str, str] = {}  # By node ID, as provisioned. Several gateways may share one.
+    gateways: dict[str, GatewayDescription] = {}  # As provisioned. By HOST:PORT, at which a gateway replaces another.
     models: list[ModelDescription] = []  # Local co-ops only.
     nodes: list[NodeDescription] = []  # Local co-ops only.
     operator_dir: str = ""  # The authority's keys, relative to the file. Administrative commands need it.
