@@ -9,7 +9,8 @@ Their scheduler had lost a block's last holder, and the other had been complete 
 
 **Cost.** A request that no scheduler can finish is computed up to four times instead of twice.
 
-**Remainder.** The time does not restart after the loss of a scheduler, so a long non-streamed request still fails with its second one.
+**Second fix.** The time did not restart after the loss of a scheduler, so a long non-streamed request failed with its second one, which `compound-faults` then showed.
+It now restarts there too, if that scheduler had admitted the request. A long wait for admission still counts as waiting. The limit of three restarts covers both causes.
 The front end cannot tell such a try from one that only waited during a takeover, whose refusal would then take four times as long. `test_long_buffered_request_outlives_two_schedulers` is its expected failure.
 
-**Test.** `test_long_try_makes_earlier_refusals_stale_a_bounded_number_of_times` in `tests/api/test_dispatch.py`, which failed before the fix.
+**Tests.** `test_long_try_makes_earlier_refusals_stale_a_bounded_number_of_times` and `test_long_buffered_request_outlives_two_schedulers` in `tests/api/test_dispatch.py`, which failed before their fixes.

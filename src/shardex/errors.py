@@ -41,6 +41,7 @@ class UnavailableError(ShardexError):
     """A temporary failure with no party at fault; the operation may be retried."""
 
     is_during_takeover = False  # The duty is moving to another node, so the caller may wait for it.
+    is_after_admission = False  # The request had started, so the time until this error was no wait.
 
 
 class OverloadedError(UnavailableError):

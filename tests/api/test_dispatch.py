@@ -202,13 +202,28 @@ async def test_long_try_makes_earlier_refusals_stale_a_bounded_number_of_times(m
     assert sum(len(each.engine.requests) for each in schedulers) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=ApiError, reason="stale-refusal-fails-long-request")
 async def test_long_buffered_request_outlives_two_schedulers(monkeypatch, schedulers):
     monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 1)
     scripts = [[400, UnavailableError("the partition has moved")] for _ in range(2)]
     for each in schedulers:
         each.engine.scripts, each.engine.step_duration_s, each.engine.is_moving = scripts, 0.55, True
     await send_request(schedulers[0])
+
+
+async def test_long_wait_for_admission_does_not_restart_the_timeout(monkeypatch, schedulers):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 1)
+    requests = []
+
+    async def refuse_request(request, _sink):
+        requests.append(request)
+        await asyncio.sleep(1.1)
+        raise UnavailableError("the partition is moving")
+
+    for each in schedulers:
+        each.engine.generate, each.engine.is_moving = refuse_request, True
+    with pytest.raises(ApiError, match="is moving"):
+        await send_request(schedulers[0])
+    assert len(requests) <= 2
 
 
 async def test_heartbeat_reports_the_share_of_refused_requests(gateway, remote, packed_model):

@@ -352,9 +352,10 @@ class CompletionRoutes:
         async def generate_choice(link: SchedulerLink) -> bytes:
             try:
                 return await self._generate_choice(prepared, response, index, link)
-            except UnavailableError:
-                if batch and not response.stream and (choice := prepared.choices[index]).is_admitted:
-                    prepared.discarded_choices[index] = choice
+            except UnavailableError as error:
+                error.is_after_admission = prepared.choices[index].is_admitted
+                if batch and not response.stream and error.is_after_admission:
+                    prepared.discarded_choices[index] = prepared.choices[index]
                 raise
 
         link = held.holds[index].link if held and index in held.holds else response.link

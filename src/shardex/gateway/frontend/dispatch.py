@@ -41,7 +41,7 @@ MEMBER_STALL_TIMEOUT_S = (
 )
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.5
-MAX_RESTART_COUNT = 3  # Of TAKEOVER_TIMEOUT_S, each after a try that outlasted it and then lost a block's last holder.
+MAX_RESTART_COUNT = 3  # Of TAKEOVER_TIMEOUT_S, each after a try that outlasted it and then lost its scheduler or route.
 MAX_TRY_COUNT = 4  # Of reachable schedulers, before a request is refused or waits.
 # A refused retry spends 1 of a front end's budget. Each request adds to it, as does time.
 RETRIES_PER_REQUEST = 0.5
@@ -151,7 +151,7 @@ class Dispatcher:
                     return result
                 if isinstance(result.error, NoRouteError) and len(candidates) > 1 and get_monotonic_s() < stall_end_s:
                     result = result._replace(is_temporary=True)
-                is_long = isinstance(result.error, NoRouteError) and get_monotonic_s() > tried_at_s + TAKEOVER_TIMEOUT_S
+                is_long = _has_lost_work(result) and get_monotonic_s() > tried_at_s + TAKEOVER_TIMEOUT_S
                 if is_long and restart_count < MAX_RESTART_COUNT:  # The other schedulers may have recovered meanwhile.
                     refusals = {each: refusal._replace(is_temporary=True) for each, refusal in refusals.items()}
                     deadline_s, restart_count = math.inf, restart_count + 1
@@ -245,6 +245,12 @@ class Dispatcher:
             return Refusal(error.with_traceback(None), is_temporary)
         finally:
             self._open_counts[manifest_id] -= 1
+
+
+def _has_lost_work(refusal: Refusal) -> bool:
+    """A scheduler that is lost before it admits the request has only made it wait."""
+    is_admitted = isinstance(refusal.error, UnavailableError) and refusal.error.is_after_admission
+    return isinstance(refusal.error, NoRouteError) or (refusal.is_temporary and is_admitted)
 
 
 def _should_wait(refusals: list[Refusal]) -> bool:
