@@ -283,6 +283,17 @@ async def test_last_member_that_is_offline_for_minutes_is_not_blamed(harness, ga
     assert harness.judged_jobs == [("d", 30)] and not await harness.list_ids("witness_periods")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="power-cut-disputes-honest-member: it looks withheld")
+@simulate
+async def test_last_member_that_loses_its_spool_with_the_scheduler_is_not_disputed(harness, gateway):
+    frontend, request = await start_stream(harness, gateway)
+    harness.members[-1].withheld_indices |= {LAST_EDGE_INDEX - 1, LAST_EDGE_INDEX}
+    gateway.kill()
+    await request.close_stream(frontend, 30, 25, "d")
+    await asyncio.sleep(SUSPENSION_DURATION_S + 20)
+    assert await list_disputed_credits(harness) == {}
+
+
 @simulate
 async def test_last_member_that_stalls_the_fetch_of_its_edge_stays_within_its_window(harness, gateway):
     successor = await harness.start_gateway("successor")
