@@ -20,6 +20,6 @@ On `tiny` with biases of 300, 10 of 100 were, at scores up to 0.0015. A finite t
 ## What remains
 
 - Undecidable jobs that are not drawn are paid, like any undrawn job: those before the first verdict, and those after the fully drawn jobs.
-- A requester that finds a prompt on which honest members [score above 0.004](bugs/honest-jobs-end-undecided.md) can keep a block's members fully drawn, and its honest jobs unpaid until an operator lifts them.
+- A requester that finds a prompt on which honest members [score above 0.0125](bugs/honest-jobs-end-undecided.md) can keep a block's members fully drawn, and its honest jobs unpaid until an operator lifts them.
 - Rows do not expire. Each costs its requester a paid request, and takes an entry in every service's mirror and in the ledger's checkpoint.
 - A row stays if its sender is convicted only after the check has ended. If the check's gateway is lost before the job's last record, the row keeps the earlier credit.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of the journal. Two [searches](../framing-searches.md) had convicted honest members, and experts, spans, resumed jobs, sampled tokens, sinks and clamps had none. **Partly open.**
 
-These ran against the judge of `9fdf939d`, through the library. None convicted an honest member.
+These ran against the judge of `9fdf939d`, through the library. Its [limit at unstable positions](honest-jobs-end-undecided.md) has risen since, which changes no conviction. None convicted an honest member.
 
 | Search | Size | Result |
 |---|---|---|

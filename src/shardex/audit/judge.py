@@ -34,7 +34,6 @@ from shardex.model.layout import compute_loaded_size_bytes
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
-MAX_UNSTABLE_SCORE = 0.004  # No larger one passes from the first unstable position on. 8-bit weights exceed it.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
 # From this run on, a gross error may convict. In fewer runs, float32 could round all the noise away.
 MIN_CONCLUSIVE_RUN_COUNT = 10
@@ -284,7 +283,7 @@ def _judge_adaptively(
             scores = np.where(scores > early_tolerances, scores, 0)
             break
     # An unstable position cannot convict, but a small score that an honest run has reached there still passes.
-    floors = np.maximum(contract.tolerance_floor, np.minimum(noise_scores, MAX_UNSTABLE_SCORE))
+    floors = np.maximum(contract.tolerance_floor, np.minimum(noise_scores, MAX_TOLERANCE / TOLERANCE_FACTOR))
     return create_verdict(scores, tolerances, floors, first_position)
 
 
