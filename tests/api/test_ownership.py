@@ -15,6 +15,7 @@ from shardex.accounting.service import create_reader
 from shardex.errors import ConvictedOutputError, UnavailableError
 from shardex.gateway.frontend import completions
 from shardex.gateway.frontend.delivery import Delivery
+from shardex.gateway.frontend.holds import HoldFinder
 from shardex.gateway.scheduler.pricing import compute_earlier_credit
 from shardex.gateway.streams import messages
 from shardex.ledger.ownership import close_part, create_ownership
@@ -162,6 +163,18 @@ async def test_paid_answer_is_found_after_its_scheduler_has_lost_the_model(gatew
     scheduler.engine.scripts = [[501], [601]]
     answer = await read_scripted_answer(session, first, joiner)
     with mock.patch.object(Coverage, "count_chains", return_value={}):
+        assert await read_scripted_answer(session, second, joiner) == answer | {"created": mock.ANY}
+
+
+async def test_paid_answer_is_preferred_to_a_generation_whose_charge_is_reversed(gateways, session):
+    (scheduler, first, second), joiner = gateways, EventJoiner()
+    scheduler.engine.scripts = [[501], [601], [701]]
+    answer = await read_scripted_answer(session, first, joiner)
+    with mock.patch.object(HoldFinder, "find_holds"):  # As if the first generation were out of reach.
+        await read_scripted_answer(session, first, joiner)
+    request_id = scheduler.engine.requests[1].request_id
+    ownership = close_part(create_ownership(request_id, b"owner"), request_id, b"owner", 0, False)
+    with mock.patch.object(Owners, "read_ownerships", return_value={request_id: ownership}):
         assert await read_scripted_answer(session, second, joiner) == answer | {"created": mock.ANY}
 
 

@@ -241,7 +241,7 @@ class CompletionRoutes:
             with self._models.use_reporter.hold_manifest(manifest.manifest_id):
                 if held and held.is_resumed:
                     prepared = await prepare_input()
-                    await self._holds.find_holds(held, manifest, received_at_s)
+                    await self._holds.find_holds(held, manifest, received_at_s, parameters.is_buffered)
                     if link := next((each.link for each in held.holds.values()), None):
                         try:
                             return await serve(link)

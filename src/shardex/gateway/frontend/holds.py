@@ -93,7 +93,7 @@ def parse_held_request(request: web.Request, account_id: str, body: bytes) -> He
 
 
 def _select_holds(
-    cursor: ResponseCursor, found_holds: list[FoundHold], ownerships: dict[str, Ownership]
+    cursor: ResponseCursor, found_holds: list[FoundHold], ownerships: dict[str, Ownership], is_buffered: bool
 ) -> dict[int, FoundHold]:
     """Return the latest part of each choice. Among several generations, that with the most paid tokens wins."""
     holds = {}
@@ -105,7 +105,9 @@ def _select_holds(
             and not ownership.is_last_part(part.request_id)
             and (ownership.find_part(part.request_id) or part.start_count < ownership.paid_count)
         )
-        if not is_replaced and cursor.is_same_generation(part.choice_index, part.first_request_id):
+        # A close reverses the charge of a buffered output, which is then never replayed.
+        is_reversed = is_buffered and ownership and ownership.is_closed and ownership.is_last_part(part.request_id)
+        if not (is_replaced or is_reversed) and cursor.is_same_generation(part.choice_index, part.first_request_id):
             holds[part.choice_index] = hold
     return holds
 
@@ -139,7 +141,9 @@ class HoldFinder:
         target_ids = remote_ids or (other_ids if link.is_local else set())
         return any(links.get_link(each).is_reachable() for each in target_ids - self._node.registry.outages.rows.keys())
 
-    async def find_holds(self, held: HeldRequest, manifest: VerifiedManifest, received_at_s: float) -> None:
+    async def find_holds(
+        self, held: HeldRequest, manifest: VerifiedManifest, received_at_s: float, is_buffered: bool
+    ) -> None:
         """Set `held.holds`. Raise an error if a choice that the client has a part of is not found."""
         cursor, found_holds = held.cursor, list[FoundHold]()
         indexes = set(range(cursor.choice_count)) - cursor.ended_choices.keys()
@@ -152,7 +156,7 @@ class HoldFinder:
         def add_holds(holds: list[FoundHold]) -> bool:
             """Return whether no other scheduler can have a better one."""
             found_holds.extend(each for each in holds if each.part.choice_index in indexes)
-            held.holds = _select_holds(cursor, found_holds, ownerships)
+            held.holds = _select_holds(cursor, found_holds, ownerships, is_buffered)
             return indexes == {
                 key for key, each in held.holds.items() if key in cursor.positions or each.part.sent_count
             }
