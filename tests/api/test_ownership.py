@@ -225,8 +225,12 @@ async def test_continuation_needs_the_credit_of_all_interrupted_choices(exchange
     assert all(compute_earlier_credit(each.request, False) >= 3 * 4 * len(each.ticket.member_ids) for each in attempts)
 
 
+FAILED_REPEAT_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="failed-repeat-loses-prepaid-credit")
+
+
+@pytest.mark.parametrize("does_repeat_fail", [False, pytest.param(True, marks=FAILED_REPEAT_MARK)])
 async def test_paid_answer_that_is_repeated_after_a_conviction_costs_no_honest_job_twice(
-    monkeypatch, exchange, registry, session, closer
+    monkeypatch, exchange, registry, session, closer, does_repeat_fail
 ):
     start_attempt = exchange.engine.chains.start_attempt
 
@@ -242,9 +246,14 @@ async def test_paid_answer_that_is_repeated_after_a_conviction_costs_no_honest_j
     attempt = await exchange.wait_for_attempt(1)
     abandoned_request.cancel()
     await wait_until(exchange.server.api._scheduler._holds.count_held_streams)
-    attempt.emit_tokens(5)
+    if does_repeat_fail:
+        next(iter(exchange.engine._waiters)).abort(UnavailableError("the repeat has failed"))
+        await wait_until(lambda: not exchange.server.api._scheduler._holds.count_held_streams())
+    else:
+        attempt.emit_tokens(5)
     answer = await read_answer(exchange, session, joiner)
-    assert (await read_answer(exchange, session, joiner))["id"] == answer["id"] and len(exchange.attempts) == 2
+    assert (await read_answer(exchange, session, joiner))["id"] == answer["id"]
+    assert len(exchange.attempts) == 2 + does_repeat_fail
     balance = await create_reader(registry.store, registry, endpoint=None).get_balance("alice")
     refund = 5  # The conviction's, which this ledger does not know.
     assert balance.spent_credit - refund == sum(job["credit"] for job in answer["shardex"]["jobs"])
