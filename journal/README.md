@@ -130,6 +130,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Testing and measuring
 
+- [What the fixes since de4456cf cost](cost-of-fixes.md)
 - [Baseline](baseline.md)
 - [The fault harness](fault-harness.md)
 - [Flaky tests](flaky-tests.md)

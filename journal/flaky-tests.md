@@ -69,3 +69,10 @@ the answer of 400 tokens. The long answer has its earlier, fixed prompt again, a
 The cause is a near tie between experts. In one process, without drafts or a failover, 16 of 120 such prompts failed the same comparison, by 0.017 to 1.9. In 12, a router's last chosen and first rejected logits
 differed by under 1e-4 at the first wrong token, where the median is 0.025. The other four had such a tie at most 28 positions earlier.
 The test has since [confirmed that, and varies its prompt again](bugs/gpt-oss-token-differs.md).
+
+## Two tests that assumed an idle machine
+
+Each failed in one of three full runs beside a load average of about 45 on 32 cores.
+
+- `test_streams_continue_when_their_partition_loses_every_holder_of_a_block` assumed that the first gateway schedules every stream, but dispatch follows measured speed. That cause is from reading; the logs were not kept. It now kills the holders of the partition that has the streams.
+- `test_streams_that_outgrow_their_chain_together_all_complete` sent its reference request while the finished streams' evidence still filled a spool, and got 429. That request now waits for the release. The three streams' assertions are unchanged.

@@ -12,7 +12,7 @@ from shardex.gateway.scheduler.running.growth import STEP_TOKEN_COUNT
 from shardex.model import standin
 from shardex.node.config import update_config
 from tests.e2e.test_credit import create_api_key, run_command
-from tests.support import fetch_metric
+from tests.support import fetch_metric, wait_until
 
 PATH = "/v1/completions"
 BODY = {"model": "standin-0", "prompt": [5], "ignore_eos": True, "return_token_ids": True, "temperature": 0}
@@ -63,7 +63,16 @@ async def test_streams_that_outgrow_their_chain_together_all_complete(start_clus
         results = await asyncio.gather(*(collect_stream(client, body) for body in bodies))
         assert [(len(token_ids), reason) for token_ids, reason in results] == [(1300, "length")] * 3
         assert await fetch_metric(cluster, "preemptions_total") > 0
-        assert await collect_stream(client, bodies[0] | {"max_tokens": 600}) == (results[0][0][:600], "length")
+
+        async def collect_reference():
+            """The three streams' evidence may fill the spools until their checks end, and their release is sent."""
+            try:
+                return await collect_stream(client, bodies[0] | {"max_tokens": 600})
+            except ApiError as error:
+                if error.status != 429 or setting != "max_spool_bytes":
+                    raise
+
+        assert await wait_until(collect_reference, timeout_s=30) == (results[0][0][:600], "length")
     totals = json.loads(await run_command(cluster, "check-ledger", "--json"))["totals"]
     assert totals["pending"] == 4 * (3 * 1300 + 600)
 

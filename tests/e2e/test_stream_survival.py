@@ -15,6 +15,7 @@ import pytest
 
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.processes import GATEWAY_ABORT_DELAY_S
+from shardex.ledger.request_id import compute_writer_id
 from shardex.testing.load import fetch_target_models
 from shardex.testing.load_client import LoadTarget, send_arrivals
 from shardex.testing.workloads import Arrival
@@ -50,7 +51,7 @@ def create_client(cluster, url):
 
 
 async def start_stream(client, max_tokens):
-    """Wait for the first token. The task returns the jobs, once all tokens have arrived."""
+    """Wait for the first token. The task is named by the request ID, and returns the jobs after all tokens."""
     body = {"ignore_eos": True, "return_token_ids": True}
     events = await client.completions.create(
         model="standin-0", prompt=PROMPT, max_tokens=max_tokens, stream=True, extra_body=body
@@ -62,7 +63,7 @@ async def start_stream(client, max_tokens):
         assert sum(len(choice.token_ids) for event in received for choice in event.choices) == max_tokens
         return received[-1].shardex["jobs"]
 
-    return asyncio.create_task(read_jobs())
+    return asyncio.create_task(read_jobs(), name=received[0].id)
 
 
 @contextlib.asynccontextmanager
@@ -179,21 +180,27 @@ async def test_streams_continue_when_all_gateways_of_their_model_are_killed(star
 async def test_streams_continue_when_their_partition_loses_every_holder_of_a_block(start_slow_cluster):
     cluster = await start_slow_cluster(6 * BLOCK_COUNT, 2)
     registry = cluster.registry
-    scheduler = cluster.list_nodes(Role.GATEWAY)[0]
-    lost_members = [
-        node
-        for node in cluster.list_nodes(Role.MEMBER)
-        if registry.ownership.get_scheduler_id(node.id) == scheduler.id
-        and registry.members.rows[node.id].block.block_index == 2
-    ]
-    assert len(lost_members) == 3
     async with create_client(cluster, cluster.description.api_urls[0]) as client:
         streams = [await start_stream(client, 200) for _ in range(4)]
+        # The first gateway schedules all four, unless its members seem slower than the other's.
+        streams_by_scheduler = {
+            node.id: [each for each in streams if each.get_name().startswith(compute_writer_id(node.id))]
+            for node in cluster.list_nodes(Role.GATEWAY)
+        }
+        scheduler_id, affected_streams = max(streams_by_scheduler.items(), key=lambda item: len(item[1]))
+        lost_members = [
+            node
+            for node in cluster.list_nodes(Role.MEMBER)
+            if registry.ownership.get_scheduler_id(node.id) == scheduler_id
+            and registry.members.rows[node.id].block.block_index == 2
+        ]
+        assert len(lost_members) == 3 and len(affected_streams) >= 2
         for node in lost_members:
             os.kill(node.pid, signal.SIGKILL)
         for jobs in await asyncio.gather(*streams):
             assert sum(job["credit"] for job in jobs) == BLOCK_COUNT * (len(PROMPT) + 199)
-            assert {job["member_id"] for job in jobs} & {node.id for node in lost_members}
+        for stream in affected_streams:
+            assert {job["member_id"] for job in stream.result()} & {node.id for node in lost_members}
 
 
 async def test_resuming_clients_lose_no_stream_with_a_silent_site(start_slow_cluster):
